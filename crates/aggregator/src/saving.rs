@@ -13,22 +13,24 @@ use sheaf_core::image::Entry;
 use sheaf_core::message::aggregator::{AggregatorError, Done};
 use sheaf_core::window::IndexRoom;
 use sheaf_net::{Buffer, Host, Step};
-use sheaf_store::{Encoder, SegmentWriter};
+use sheaf_store::{Encoder, SegmentWriter, Window};
 
 use crate::pipeline::{Overlap, Pipeline};
 
 /// A window that has been cut, and whose bytes have yet to be taken.
-pub struct CutWindow {
+pub struct CutWindow<W = Buffer> {
     /// The bytes of the file that it has.
     pub extents: Extents,
-    /// Fills a buffer with all of those, back to back.
-    pub take: BoxFuture<'static, Result<Buffer, AggregatorError>>,
+    /// Gives all of those, back to back: in a buffer, or as a [`Window`] that its writer takes bit by bit.
+    pub take: BoxFuture<'static, Result<W, AggregatorError>>,
 }
 
 /// Where the windows of a save come from, in file order.
-pub trait Feed: Send {
+pub trait Feed<W = Buffer>: Send {
     /// The next window, once there is room for it.
-    fn next(&mut self) -> impl Future<Output = Result<Option<CutWindow>, AggregatorError>> + Send;
+    fn next(
+        &mut self,
+    ) -> impl Future<Output = Result<Option<CutWindow<W>>, AggregatorError>> + Send;
 }
 
 /// What the windows of one save share.
@@ -47,7 +49,10 @@ pub struct Saving<'a> {
 
 impl Saving<'_> {
     /// Stores all the windows of `feed`. Gives the segments, and the bytes that were sent to storage.
-    pub async fn run(&self, mut feed: impl Feed) -> Result<Done, AggregatorError> {
+    pub async fn run<W: Into<Window> + Send + 'static>(
+        &self,
+        mut feed: impl Feed<W>,
+    ) -> Result<Done, AggregatorError> {
         let mut done = Done::default();
         loop {
             let writer = (self.new_writer)(done.segments.len() as u32);
@@ -63,9 +68,9 @@ impl Saving<'_> {
     }
 
     /// Stores windows until the feed ends, or the index is as large as a reader should have to hold.
-    async fn fill_segment(
+    async fn fill_segment<W: Into<Window> + Send + 'static>(
         &self,
-        feed: &mut impl Feed,
+        feed: &mut impl Feed<W>,
         writer: &Arc<dyn SegmentWriter>,
     ) -> Result<Vec<Entry>, AggregatorError> {
         let mut pipeline =
@@ -85,12 +90,12 @@ impl Saving<'_> {
 
 async fn save_window(
     host: Host,
-    CutWindow { extents, take }: CutWindow,
+    CutWindow { extents, take }: CutWindow<impl Into<Window>>,
     encoder: Encoder,
     writer: Arc<dyn SegmentWriter>,
 ) -> Result<Entry, AggregatorError> {
-    let buffer = take.await?;
+    let window = take.await?;
     host.step(Step::WindowFilled).await;
-    let data = encoder.put_window(&*writer, &extents, buffer).await?;
+    let data = encoder.put_window(&*writer, &extents, window).await?;
     Ok(Entry { extents, data })
 }

@@ -17,6 +17,8 @@ use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
 use sheaf_format::{Stored, encode_index};
 use sheaf_net::{Buffer, ensure_room};
 
+use crate::Untaken;
+
 /// About how many times its encoding a list of arrays takes in memory, if its items are as short as usual.
 pub const LIST_EXPANSION: usize = 8;
 
@@ -104,6 +106,12 @@ pub trait SegmentWriter: Send + Sync {
     /// Stores a window, which has the `extents` of the file back to back.
     async fn put_window(&self, _extents: &Extents, bytes: Bytes) -> Result<Blob, SheafError> {
         self.put(bytes).await
+    }
+
+    /// As [`Self::put_window`], for bytes that it may take from a rank as it has room for them.
+    async fn put_untaken(&self, extents: &Extents, window: &Untaken) -> Result<Blob, SheafError> {
+        let (bytes, _room) = window.take_whole().await?;
+        self.put_window(extents, bytes.freeze()).await
     }
 
     /// Whether it writes through the page cache, and so with the writer's own core. Only a writer that

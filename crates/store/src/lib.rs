@@ -18,6 +18,7 @@ mod servers;
 mod storage;
 #[cfg(test)]
 mod testing;
+mod untaken;
 
 pub use backend::{LIST_EXPANSION, SegmentReader, SegmentWriter, encode_list, used_by};
 pub use encode::Encoder;
@@ -28,3 +29,4 @@ pub use refused_reads::RefusedReads;
 pub use servers::{Originals, OthersWait, Reader, Rebuild, Rebuilt, Remote, Servers, Writer};
 pub use sheaf_core::durable::UnconfirmedParts;
 pub use storage::{Storage, WriteOptions, open_storage};
+pub use untaken::{Room, Untaken, Window};

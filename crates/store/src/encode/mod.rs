@@ -19,13 +19,13 @@ use sheaf_core::SheafError;
 use sheaf_core::encoded::{Compression, Encoded};
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Blob, Entry, Segment};
-use sheaf_net::{Buffer, Host};
+use sheaf_net::Host;
 
 use self::blocks::{Shrunk, block_length, encode_in_place};
 pub(crate) use self::blocks::{encoded_footprint, read_encoded};
 use self::pacing::{Advice, LOOK_EVERY, Pacing};
 use self::planes::{Aim, Compressor};
-use crate::SegmentWriter;
+use crate::{SegmentWriter, Window};
 
 static THREADS: AtomicU64 = AtomicU64::new(0);
 
@@ -70,13 +70,20 @@ impl Encoder {
         &self,
         writer: &dyn SegmentWriter,
         extents: &Extents,
-        mut window: Buffer,
+        window: impl Into<Window>,
     ) -> Result<Blob, SheafError> {
-        let shrunk = self.encode(&mut window, writer.stripe());
+        let mut window = window.into();
+        let mut shrunk = None;
+        if self.should_encode(&window, writer.stripe())? {
+            shrunk = self.encode(window.bytes().await?, writer.stripe());
+        }
         let mut timed = self.time_write();
-        let data = match shrunk {
-            None => writer.put_window(extents, window.freeze()).await?,
-            Some(Shrunk { blocks, length }) => {
+        let data = match (window, shrunk) {
+            (Window::Untaken(window), _) => writer.put_untaken(extents, &window).await?,
+            (Window::Taken(window, _room), None) => {
+                writer.put_window(extents, window.freeze()).await?
+            }
+            (Window::Taken(window, _room), Some(Shrunk { blocks, length })) => {
                 let stored = writer.put(window.freeze().slice(..length)).await?;
                 Blob::Encoded(Box::new(Encoded { blocks, stored }))
             }
@@ -117,9 +124,6 @@ impl Encoder {
     }
 
     fn encode(&self, window: &mut [u8], stripe: u64) -> Option<Shrunk> {
-        if window.is_empty() || !self.should_encode(window, stripe) {
-            return None;
-        }
         let began = self.host.now();
         // Memory is asked for before any byte changes, so without it the window is stored as it is.
         let shrunk = encode_in_place(window, stripe, self.aim()).ok().flatten();
@@ -128,17 +132,18 @@ impl Encoder {
         shrunk
     }
 
-    fn should_encode(&self, window: &[u8], stripe: u64) -> bool {
-        if self.compression != Compression::Auto {
-            return self.compression == Compression::On;
+    fn should_encode(&self, window: &Window, stripe: u64) -> Result<bool, SheafError> {
+        let length = window.length() as u64;
+        if length == 0 || self.compression != Compression::Auto {
+            return Ok(length > 0 && self.compression == Compression::On);
         }
         let thread = THREAD.with(|number| *number);
         loop {
-            let advice = self.pacing.lock().advise(self.host.now(), thread, window.len() as u64);
+            let advice = self.pacing.lock().advise(self.host.now(), thread, length);
             match advice {
-                Advice::Skip => return false,
-                Advice::Encode => return true,
-                Advice::Probe => self.probe(window, stripe),
+                Advice::Skip => return Ok(false),
+                Advice::Encode => return Ok(true),
+                Advice::Probe => self.probe(&window.middle(block_length(stripe))?, stripe),
                 Advice::Look => {
                     let idle = self.host.idle_time();
                     self.pacing.lock().note_look(self.host.now(), thread, idle);
@@ -147,10 +152,9 @@ impl Encoder {
         }
     }
 
-    /// Finds what encoding would do to a block from the middle of `window`.
-    fn probe(&self, window: &[u8], stripe: u64) {
-        let length = block_length(stripe).min(window.len());
-        let block = &window[(window.len() - length) / 2..][..length];
+    /// Finds what encoding would do to a `block` of a window.
+    fn probe(&self, block: &[u8], stripe: u64) {
+        let length = block.len();
         let mut compressor = Compressor::new(length, self.aim()).ok();
         let began = self.host.now();
         let stored =

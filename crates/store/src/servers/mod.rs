@@ -7,6 +7,7 @@ mod reader;
 mod rebuild;
 mod remote;
 mod stalls;
+mod streaming;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};

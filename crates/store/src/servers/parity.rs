@@ -8,14 +8,18 @@ use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use multiversion::multiversion;
 use sheaf_core::codec::checksum;
+use sheaf_core::image::{Group, Stripe};
 use sheaf_core::memory::NoMemory;
 use sheaf_net::Buffer;
 
 /// Small enough for a block of one stripe, of P and of Q to stay in the first-level cache.
 const BLOCK: usize = 8 << 10;
 
+/// How much of a stripe is filled before it is summed. That stays in the second-level cache.
+const STRETCH: usize = 128 << 10;
+
 /// A stripe and its checksum, which serves both the index and the transport.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct ChecksummedStripe {
     pub bytes: Bytes,
     pub checksum: u32,
@@ -36,6 +40,11 @@ pub struct Shape {
 }
 
 impl Shape {
+    /// The group of this shape that has `length` bytes of data in these `stripes`.
+    pub fn group(self, length: usize, stripes: Vec<Stripe>) -> Group {
+        Group { length: length as u32, stripe_length: self.length as u32, stripes }
+    }
+
     /// The stripes of `data`, and then their parity. A group is larger than a core's cache, so
     /// parity and checksums are made in one pass.
     pub fn complete(self, mut data: Vec<Bytes>) -> Result<Vec<ChecksummedStripe>, NoMemory> {
@@ -112,6 +121,51 @@ impl Shape {
     }
 }
 
+/// The parity of a group whose data stripes are made one at a time, the last first.
+pub struct RunningParity {
+    p: Buffer,
+    q: Option<Buffer>,
+}
+
+impl RunningParity {
+    pub fn new(shape: Shape) -> Result<Self, NoMemory> {
+        let zeros = || {
+            let mut buffer = Buffer::new(shape.length)?;
+            buffer.fill(0);
+            Ok(buffer)
+        };
+        Ok(Self { p: zeros()?, q: (shape.parity == 2).then(zeros).transpose()? })
+    }
+
+    /// Makes the next stripe, and adds it. `fill` gives its bytes from some position on. Only the first to be
+    /// added may be short, since Q is not doubled beyond a stripe's end.
+    pub fn add<E: From<NoMemory>>(
+        &mut self,
+        length: usize,
+        fill: impl Fn(usize, &mut [u8]) -> Result<(), E>,
+    ) -> Result<ChecksummedStripe, E> {
+        let mut stripe = Buffer::new(length)?;
+        let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+        for (index, stretch) in stripe.chunks_mut(STRETCH).enumerate() {
+            let start = index * STRETCH;
+            let range = start..start + stretch.len();
+            fill(start, stretch)?;
+            digest.update(stretch);
+            match &mut self.q {
+                Some(q) => add_to_both(&mut self.p[range.clone()], &mut q[range], stretch),
+                None => add(&mut self.p[range], stretch),
+            }
+        }
+        Ok(ChecksummedStripe { bytes: stripe.freeze(), checksum: digest.finalize() as u32 })
+    }
+
+    /// P, and then Q if there is one.
+    pub fn finish(self) -> Vec<ChecksummedStripe> {
+        let parity = [self.p].into_iter().chain(self.q);
+        parity.map(Buffer::freeze).map(ChecksummedStripe::new).collect()
+    }
+}
+
 #[multiversion(targets("x86_64+avx2"))]
 fn add(sum: &mut [u8], block: &[u8]) {
     sum.iter_mut().zip(block).for_each(|(sum, byte)| *sum ^= byte);
@@ -174,6 +228,26 @@ mod tests {
         let stripes: Vec<_> = data.chunks(9000).map(Bytes::copy_from_slice).collect();
         let group = Shape { width: 16, parity: 2, length: 9000 }.complete(stripes).unwrap();
         assert_eq!([group[16].checksum, group[17].checksum], [3_232_746_816, 3_799_426_268]);
+    }
+
+    #[test]
+    fn a_group_that_is_made_a_stripe_at_a_time_is_the_same() {
+        let data: Bytes = (0..700_001).map(|n| sheaf_core::codec::scramble(n) as u8).collect();
+        let stripes: Vec<_> = data.chunks(300_000).map(Bytes::copy_from_slice).collect();
+        for parity in 1..=2 {
+            let shape = Shape { width: 3, parity, length: 300_000 };
+            let mut running = RunningParity::new(shape).unwrap();
+            let mut group = Vec::new();
+            for stripe in stripes.iter().rev() {
+                let fill = |at: usize, into: &mut [u8]| {
+                    into.copy_from_slice(&stripe[at..][..into.len()]);
+                    Ok::<_, NoMemory>(())
+                };
+                group.insert(0, running.add(stripe.len(), fill).unwrap());
+            }
+            group.extend(running.finish());
+            assert!(group == shape.complete(stripes.clone()).unwrap());
+        }
     }
 
     #[test]

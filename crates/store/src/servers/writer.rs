@@ -10,22 +10,23 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::future::{OptionFuture, try_join_all};
+use futures::future::{BoxFuture, OptionFuture, try_join_all};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use sheaf_core::extents::Extents;
 use sheaf_core::hedge::{GroupWrite, WriteAction};
 use sheaf_core::image::{Blob, Group, Part, Stripe};
 use sheaf_core::message::server::{ServerError, Write};
 use sheaf_core::placement::Ticket;
 use sheaf_core::roster::Roster;
 use sheaf_core::{Boot, ObjectId, ServerId, SheafError, Status, timeouts};
-use sheaf_net::Bulk;
+use sheaf_net::{Bulk, Permit};
 
 use super::Servers;
 use super::parity::{ChecksummedStripe, Shape};
 use super::remote::EarlySeal;
-use crate::SegmentWriter;
+use crate::{SegmentWriter, Untaken};
 
 /// Marks a part whose server restarted between two writes. No server has this boot, so none will
 /// seal the part.
@@ -125,7 +126,7 @@ impl Writer {
             {
                 return Err(self.too_few_servers());
             }
-            let chunks = bytes.chunks(width * cluster.stripe as usize).take(self.groups_at_once);
+            let chunks = bytes.chunks(self.group_bytes(width)).take(self.groups_at_once);
             let puts = Vec::from_iter(chunks.map(|it| self.put_group(bytes.slice_ref(it), width)));
             for group in try_join_all(puts).await? {
                 // Those after a group that has failed are written again, since it may become narrower.
@@ -186,21 +187,26 @@ impl Writer {
         0
     }
 
-    /// Stores one group, unless too few servers take its stripes. Little data gets fewer stripes
-    /// rather than tiny ones.
-    async fn put_group(&self, data: Bytes, width: usize) -> Result<Option<Group>, SheafError> {
+    /// The most data in a group of this `width`.
+    pub(super) fn group_bytes(&self, width: usize) -> usize {
+        width * self.servers.cluster.stripe as usize
+    }
+
+    /// The shape of a group of so many `bytes`. Little data gets fewer stripes rather than tiny ones.
+    pub(super) fn shape_of(&self, bytes: usize, width: usize) -> Shape {
         let stripe = self.servers.cluster.stripe as usize;
-        let width = width.min(data.len().div_ceil(stripe / 16));
+        let width = width.min(bytes.div_ceil(stripe / 16));
         let page = if width > 1 { (stripe / 256).max(2) } else { 2 };
-        let length = data.len().div_ceil(width).next_multiple_of(page);
-        let stripes: Vec<_> = data.chunks(length).map(|chunk| data.slice_ref(chunk)).collect();
-        let shape = Shape { width: stripes.len(), parity: self.parity.into(), length };
+        let length = bytes.div_ceil(width).next_multiple_of(page);
+        Shape { width: bytes.div_ceil(length), parity: self.parity.into(), length }
+    }
+
+    /// Stores one group, unless too few servers take its stripes.
+    async fn put_group(&self, data: Bytes, width: usize) -> Result<Option<Group>, SheafError> {
+        let shape = self.shape_of(data.len(), width);
+        let stripes = data.chunks(shape.length).map(|chunk| data.slice_ref(chunk)).collect();
         let placed = self.place(&shape.complete(stripes)?, Vec::new()).await?;
-        Ok(placed.map(|stripes| Group {
-            length: data.len() as u32,
-            stripe_length: length as u32,
-            stripes,
-        }))
+        Ok(placed.map(|stripes| shape.group(data.len(), stripes)))
     }
 
     /// Writes `stripes`, each to a failure domain of its own that none of `beside` is in.
@@ -210,35 +216,9 @@ impl Writer {
         stripes: &[ChecksummedStripe],
         beside: Vec<ServerId>,
     ) -> Result<Option<Vec<Stripe>>, SheafError> {
-        let Servers { host, cluster, .. } = &*self.servers;
-        let lone_limit = timeouts::lone_stripe_hedge(cluster);
-        let began = host.now();
-        let mut group = GroupWrite::new(stripes.len(), beside, lone_limit, began);
-        let mut awaited = Vec::new();
-        let mut pending = FuturesUnordered::new();
-        loop {
-            match group.next_action(|count, used| self.choose(count, used))? {
-                WriteAction::Send(writes) => {
-                    awaited.extend(&writes);
-                    for (index, server) in writes {
-                        let write = self.write(server, stripes[index].clone());
-                        pending.push(async move { (index, write.await) });
-                    }
-                }
-                WriteAction::Wait(hedge_at) => {
-                    // Beside fewer than two others, a stripe is too often the only one by chance.
-                    awaited.retain(|(index, _)| stripes.len() > 2 && group.awaits(*index));
-                    let timer = hedge_at.map(|at| self.until_late(&awaited, began, at));
-                    tokio::select! {
-                        biased;
-                        Some((index, stored)) = pending.next() => group.finished(index, stored?, host.now())?,
-                        Some(()) = OptionFuture::from(timer) => group.hedge(host.now()),
-                    }
-                }
-                WriteAction::Done(stored) => return Ok(Some(stored)),
-                WriteAction::TooFewServers => return Ok(None),
-            }
-        }
+        let mut placing = Placing::new(self, stripes.len(), beside);
+        placing.stripes = stripes.iter().map(|stripe| Some((stripe.clone(), None))).collect();
+        placing.run().await
     }
 
     /// Ends at `hedge_at`, or once the placement finds all the `awaited` stripes of a group late. Behind
@@ -367,6 +347,14 @@ impl SegmentWriter for Writer {
         self.put_groups(bytes).await.map(Blob::Groups)
     }
 
+    async fn put_untaken(&self, _: &Extents, window: &Untaken) -> Result<Blob, SheafError> {
+        if let Some(group) = self.stream_group(window).await? {
+            return Ok(Blob::Groups(vec![group]));
+        }
+        let (bytes, _room) = window.take_whole().await?;
+        self.put(bytes.freeze()).await
+    }
+
     async fn close(&self) -> Result<Vec<Part>, SheafError> {
         let part = |(&server, sent): (&ServerId, &Sent)| {
             Some(Part { server, object: self.object, boot: sent.boot?, bytes: sent.bytes })
@@ -388,6 +376,89 @@ impl SegmentWriter for Writer {
 
     fn traffic(&self) -> u64 {
         self.traffic.load(Relaxed)
+    }
+}
+
+/// A stripe that may have to be sent again, and any room that it takes.
+pub(super) type HeldStripe = (ChecksummedStripe, Option<Permit>);
+/// A stripe's index in its group, and what became of one write of it.
+type EndedWrite = (usize, Result<Option<Stripe>, SheafError>);
+
+/// Carries out the actions of a [`GroupWrite`].
+pub(super) struct Placing<'a> {
+    writer: &'a Writer,
+    group: GroupWrite,
+    began: Duration,
+    awaited: Vec<(usize, ServerId)>,
+    /// Those that have been made, and are not stored yet.
+    pub stripes: Vec<Option<HeldStripe>>,
+    pub pending: FuturesUnordered<BoxFuture<'a, EndedWrite>>,
+}
+
+impl<'a> Placing<'a> {
+    pub fn new(writer: &'a Writer, count: usize, beside: Vec<ServerId>) -> Self {
+        let Servers { host, cluster, .. } = &*writer.servers;
+        let began = host.now();
+        Self {
+            writer,
+            group: GroupWrite::new(count, beside, timeouts::lone_stripe_hedge(cluster), began),
+            began,
+            awaited: Vec::new(),
+            stripes: (0..count).map(|_| None).collect(),
+            pending: FuturesUnordered::new(),
+        }
+    }
+
+    pub fn next_action(&mut self) -> Result<WriteAction, SheafError> {
+        self.group.next_action(|count, used| self.writer.choose(count, used))
+    }
+
+    pub fn send(&mut self, index: usize, server: ServerId) -> Result<(), SheafError> {
+        let Some((stripe, _)) = &self.stripes[index] else {
+            return Err(SheafError::broken_invariant(
+                "a stripe is kept until it is stored",
+                file!(),
+                line!(),
+            ));
+        };
+        let write = self.writer.write(server, stripe.clone());
+        self.pending.push(write.map(move |stored| (index, stored)).boxed());
+        self.awaited.push((index, server));
+        Ok(())
+    }
+
+    pub fn free_if_stored(&mut self, index: usize, stored: Option<Stripe>) {
+        self.stripes[index].take_if(|_| stored.is_some());
+    }
+
+    pub fn finished(&mut self, index: usize, stored: Option<Stripe>) -> Result<(), SheafError> {
+        self.free_if_stored(index, stored);
+        self.group.finished(index, stored, self.writer.servers.host.now())
+    }
+
+    /// Ends once every stripe is stored, or with `None` if there are too few servers.
+    pub async fn run(mut self) -> Result<Option<Vec<Stripe>>, SheafError> {
+        let writer = self.writer;
+        loop {
+            match self.next_action()? {
+                WriteAction::Send(writes) => {
+                    writes.into_iter().try_for_each(|(index, server)| self.send(index, server))?;
+                }
+                WriteAction::Wait(hedge_at) => {
+                    // Beside fewer than two others, a stripe is too often the only one by chance.
+                    self.awaited
+                        .retain(|(index, _)| self.stripes.len() > 2 && self.group.awaits(*index));
+                    let timer = hedge_at.map(|at| writer.until_late(&self.awaited, self.began, at));
+                    tokio::select! {
+                        biased;
+                        Some((index, stored)) = self.pending.next() => self.finished(index, stored?)?,
+                        Some(()) = OptionFuture::from(timer) => self.group.hedge(writer.servers.host.now()),
+                    }
+                }
+                WriteAction::Done(stored) => return Ok(Some(stored)),
+                WriteAction::TooFewServers => return Ok(None),
+            }
+        }
     }
 }
 
