@@ -6,3 +6,4 @@ mod hedging;
 mod hung_disks;
 mod rebuilding;
 mod rig;
+mod streaming;
