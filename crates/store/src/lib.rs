@@ -29,4 +29,4 @@ pub use refused_reads::RefusedReads;
 pub use servers::{Originals, OthersWait, Reader, Rebuild, Rebuilt, Remote, Servers, Writer};
 pub use sheaf_core::durable::UnconfirmedParts;
 pub use storage::{Storage, WriteOptions, open_storage};
-pub use untaken::{Room, Untaken, Window};
+pub use untaken::{Untaken, Window, WindowBudget};

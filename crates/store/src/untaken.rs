@@ -1,7 +1,7 @@
 //! Windows whose bytes stay in a rank's memory until a writer has room for them.
 //!
 //! - The bytes may be taken in parts, in any order, and more than once.
-//! - One window at a time has the [turn](Room::turn) to ask for room. Two that each held some, and waited for
+//! - One window at a time has the [turn](WindowBudget::turn) to ask for room. Two that each held some, and waited for
 //!   more, would wait for ever.
 //! - Room is held by whoever waits for a write, and not by its buffer. So a write that is abandoned, and stays
 //!   stuck, holds up no later window.
@@ -18,19 +18,19 @@ use tokio::sync::{Mutex, MutexGuard};
 type Take = Box<dyn Fn(usize, &mut [u8]) -> Result<(), SheafError> + Send + Sync>;
 
 /// The memory that the windows of one strand share, with their parity.
-pub struct Room {
+pub struct WindowBudget {
     budget: Budget,
     for_each_window: usize,
     turn: Mutex<()>,
 }
 
-/// The right to ask a [`Room`] for memory.
+/// The right to ask a [`WindowBudget`] for memory.
 pub(crate) struct Turn<'a> {
     budget: &'a Budget,
     _alone: MutexGuard<'a, ()>,
 }
 
-impl Room {
+impl WindowBudget {
     /// Room for so many whole `windows`, which take `bytes` each.
     pub fn new(windows: usize, bytes: usize) -> Arc<Self> {
         let budget = Budget::new(windows * bytes);
@@ -58,7 +58,7 @@ pub struct Untaken {
     /// How many bytes it has.
     pub length: usize,
     /// What copies of them are charged to.
-    pub room: Arc<Room>,
+    pub room: Arc<WindowBudget>,
     /// Copies some of them.
     pub take: Take,
 }

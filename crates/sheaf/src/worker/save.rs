@@ -10,7 +10,7 @@ use sheaf_core::message::aggregator::{AggregatorError, Done};
 use sheaf_core::window::Limits;
 use sheaf_core::{ByteRange, ObjectId, SheafError};
 use sheaf_net::Step;
-use sheaf_store::{Encoder, Room, Storage, Untaken, WriteOptions};
+use sheaf_store::{Encoder, Storage, Untaken, WindowBudget, WriteOptions};
 
 use super::RunningStrand;
 
@@ -19,7 +19,7 @@ struct StrandFeed {
     /// What is in no window yet.
     rest: ByteRange,
     limits: Limits,
-    room: Arc<Room>,
+    room: Arc<WindowBudget>,
 }
 
 impl Feed<Untaken> for StrandFeed {
@@ -69,16 +69,16 @@ impl RunningStrand {
         Ok(Done { bytes: self.moved.load(Relaxed), ..done })
     }
 
-    fn room_with(&self, parity: u8) -> Arc<Room> {
+    fn room_with(&self, parity: u8) -> Arc<WindowBudget> {
         let windows = self.room.windows as usize;
         let window = self.room.bytes() / windows;
-        Room::new(windows, window + window / self.cluster.width() * usize::from(parity))
+        WindowBudget::new(windows, window + window / self.cluster.width() * usize::from(parity))
     }
 
     async fn offer(
         self: Arc<Self>,
         extents: Extents,
-        room: Arc<Room>,
+        room: Arc<WindowBudget>,
     ) -> Result<Untaken, AggregatorError> {
         self.host.step(Step::RankCopying).await;
         // Counted here, since a writer takes some bytes twice if their group fails.

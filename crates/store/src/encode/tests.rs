@@ -3,6 +3,7 @@ use sheaf_core::codec::scramble;
 use sheaf_core::encoded::Codec;
 use sheaf_core::folder::Format;
 use sheaf_core::{ByteRange, Status};
+use sheaf_net::Buffer;
 
 use super::planes::Decompressor;
 use super::*;

@@ -3,6 +3,7 @@
 
 mod pace;
 mod parity;
+mod placing;
 mod reader;
 mod rebuild;
 mod remote;

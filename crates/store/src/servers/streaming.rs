@@ -15,7 +15,8 @@ use sheaf_core::{ServerId, SheafError};
 use sheaf_net::Buffer;
 
 use super::parity::{RunningParity, Shape};
-use super::writer::{HeldStripe, Placing, Writer};
+use super::placing::{HeldStripe, Placing};
+use super::writer::Writer;
 use crate::Untaken;
 
 /// A group of which not every stripe has been sent.

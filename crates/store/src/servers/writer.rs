@@ -1,30 +1,27 @@
 //! Writing to servers: bytes become stripes with parity.
 //!
 //! Every stripe is placed by itself, written once from its start, and never touched again.
-//! [`GroupWrite`] decides when a stripe is written to a second server.
+//! [`Placing`] sees to it that a stripe that is late or refused goes to another server.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::{BoxFuture, OptionFuture, try_join_all};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use sheaf_core::extents::Extents;
-use sheaf_core::hedge::{GroupWrite, WriteAction};
 use sheaf_core::image::{Blob, Group, Part, Stripe};
 use sheaf_core::message::server::{ServerError, Write};
 use sheaf_core::placement::Ticket;
 use sheaf_core::roster::Roster;
 use sheaf_core::{Boot, ObjectId, ServerId, SheafError, Status, timeouts};
-use sheaf_net::{Bulk, Permit};
+use sheaf_net::Bulk;
 
 use super::Servers;
 use super::parity::{ChecksummedStripe, Shape};
+use super::placing::Placing;
 use super::remote::EarlySeal;
 use crate::{SegmentWriter, Untaken};
 
@@ -221,22 +218,6 @@ impl Writer {
         placing.run().await
     }
 
-    /// Ends at `hedge_at`, or once the placement finds all the `awaited` stripes of a group late. Behind
-    /// long queues that is much sooner.
-    async fn until_late(&self, awaited: &[(usize, ServerId)], began: Duration, hedge_at: Duration) {
-        const LOOKS: u32 = 4;
-        let Servers { host, placement, .. } = &*self.servers;
-        loop {
-            let now = host.now();
-            let is_late = |(_, server): &(_, _)| placement.lock().is_late(*server, began, now);
-            if now >= hedge_at || (!awaited.is_empty() && awaited.iter().all(is_late)) {
-                return;
-            }
-            let pause = timeouts::sole_straggler_hedge(now - began) / LOOKS;
-            host.sleep(pause.min(hedge_at - now)).await;
-        }
-    }
-
     /// Up to `count` servers that can take a stripe, in failure domains that none of `beside` is in.
     pub(super) fn choose(&self, count: usize, beside: &[ServerId]) -> Vec<ServerId> {
         let sent = self.sent.lock();
@@ -261,7 +242,7 @@ impl Writer {
     }
 
     /// Writes one stripe. Gives `None` if it has to go to another server.
-    fn write(
+    pub(super) fn write(
         &self,
         server: ServerId,
         ChecksummedStripe { bytes, checksum }: ChecksummedStripe,
@@ -376,89 +357,6 @@ impl SegmentWriter for Writer {
 
     fn traffic(&self) -> u64 {
         self.traffic.load(Relaxed)
-    }
-}
-
-/// A stripe that may have to be sent again, and any room that it takes.
-pub(super) type HeldStripe = (ChecksummedStripe, Option<Permit>);
-/// A stripe's index in its group, and what became of one write of it.
-type EndedWrite = (usize, Result<Option<Stripe>, SheafError>);
-
-/// Carries out the actions of a [`GroupWrite`].
-pub(super) struct Placing<'a> {
-    writer: &'a Writer,
-    group: GroupWrite,
-    began: Duration,
-    awaited: Vec<(usize, ServerId)>,
-    /// Those that have been made, and are not stored yet.
-    pub stripes: Vec<Option<HeldStripe>>,
-    pub pending: FuturesUnordered<BoxFuture<'a, EndedWrite>>,
-}
-
-impl<'a> Placing<'a> {
-    pub fn new(writer: &'a Writer, count: usize, beside: Vec<ServerId>) -> Self {
-        let Servers { host, cluster, .. } = &*writer.servers;
-        let began = host.now();
-        Self {
-            writer,
-            group: GroupWrite::new(count, beside, timeouts::lone_stripe_hedge(cluster), began),
-            began,
-            awaited: Vec::new(),
-            stripes: (0..count).map(|_| None).collect(),
-            pending: FuturesUnordered::new(),
-        }
-    }
-
-    pub fn next_action(&mut self) -> Result<WriteAction, SheafError> {
-        self.group.next_action(|count, used| self.writer.choose(count, used))
-    }
-
-    pub fn send(&mut self, index: usize, server: ServerId) -> Result<(), SheafError> {
-        let Some((stripe, _)) = &self.stripes[index] else {
-            return Err(SheafError::broken_invariant(
-                "a stripe is kept until it is stored",
-                file!(),
-                line!(),
-            ));
-        };
-        let write = self.writer.write(server, stripe.clone());
-        self.pending.push(write.map(move |stored| (index, stored)).boxed());
-        self.awaited.push((index, server));
-        Ok(())
-    }
-
-    pub fn free_if_stored(&mut self, index: usize, stored: Option<Stripe>) {
-        self.stripes[index].take_if(|_| stored.is_some());
-    }
-
-    pub fn finished(&mut self, index: usize, stored: Option<Stripe>) -> Result<(), SheafError> {
-        self.free_if_stored(index, stored);
-        self.group.finished(index, stored, self.writer.servers.host.now())
-    }
-
-    /// Ends once every stripe is stored, or with `None` if there are too few servers.
-    pub async fn run(mut self) -> Result<Option<Vec<Stripe>>, SheafError> {
-        let writer = self.writer;
-        loop {
-            match self.next_action()? {
-                WriteAction::Send(writes) => {
-                    writes.into_iter().try_for_each(|(index, server)| self.send(index, server))?;
-                }
-                WriteAction::Wait(hedge_at) => {
-                    // Beside fewer than two others, a stripe is too often the only one by chance.
-                    self.awaited
-                        .retain(|(index, _)| self.stripes.len() > 2 && self.group.awaits(*index));
-                    let timer = hedge_at.map(|at| writer.until_late(&self.awaited, self.began, at));
-                    tokio::select! {
-                        biased;
-                        Some((index, stored)) = self.pending.next() => self.finished(index, stored?)?,
-                        Some(()) = OptionFuture::from(timer) => self.group.hedge(writer.servers.host.now()),
-                    }
-                }
-                WriteAction::Done(stored) => return Ok(Some(stored)),
-                WriteAction::TooFewServers => return Ok(None),
-            }
-        }
     }
 }
 

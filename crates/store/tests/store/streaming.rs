@@ -9,7 +9,7 @@ use sheaf_core::codec::scramble;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::Blob;
 use sheaf_core::{ByteRange, ServerId, Status};
-use sheaf_store::{Reader, Room, SegmentReader, SegmentWriter, Untaken, Writer};
+use sheaf_store::{Reader, SegmentReader, SegmentWriter, Untaken, WindowBudget, Writer};
 
 use crate::rig::{Rig, STRIPE, SUSPECT_AFTER, server_of};
 
@@ -19,13 +19,13 @@ const MOMENT: Duration = Duration::from_millis(50);
 
 /// A rank that has room for one group.
 struct Rank {
-    room: Arc<Room>,
+    room: Arc<WindowBudget>,
     taken: Arc<AtomicUsize>,
 }
 
 impl Rank {
     fn with_parity(parity: usize) -> Self {
-        Self { room: Room::new(1, GROUP + parity * STRIPE), taken: Arc::default() }
+        Self { room: WindowBudget::new(1, GROUP + parity * STRIPE), taken: Arc::default() }
     }
 
     fn window(&self, length: usize) -> Untaken {
