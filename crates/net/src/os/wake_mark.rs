@@ -34,7 +34,7 @@ impl WakeMark {
 
     /// Must be called before each wait for `wanted` bytes. A mark that was left high would hide a short frame.
     pub fn set(&mut self, socket: &Socket, wanted: usize, context: &mut Context) -> io::Result<()> {
-        let waits_for_all = wanted >= LONG_READ && !self.has_waited_too_long(context);
+        let waits_for_all = ({ static X: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_LOWAT").ok().and_then(|it| it.parse().ok()).unwrap_or(1)); *X }) > 0 && wanted >= LONG_READ && !self.has_waited_too_long(context);
         let bytes = if waits_for_all { wanted.min(HIGHEST) } else { ANY };
         if bytes != self.bytes {
             // This also wakes the reader, if the socket holds as much already.

@@ -31,6 +31,9 @@ impl RunningStrand {
             let entries = reader.entries(segment).await?;
             let first = entries.first().ok_or_else(other_bytes)?;
             let (overlap, window) = self.pace(reader.is_copied(&first.data).await);
+            let split = { static X: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_SPLIT").ok().and_then(|it| it.parse().ok()).unwrap_or(1)); *X };
+            let window = window / split;
+            let overlap = match overlap { sheaf_aggregator::Overlap::AtMost(n) => sheaf_aggregator::Overlap::AtMost(n * split as usize), it => it };
             let mut pipeline = Pipeline::new(&self.host, overlap);
             for entry in entries.into_iter().map(Arc::new) {
                 let extents: Extents = entry.extents.within(self.range).collect();

@@ -57,6 +57,7 @@ impl Writer {
     }
 
     fn shape_to_stream(&self, window: &Untaken) -> Option<Shape> {
+        if ({ static X: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_STREAM").ok().and_then(|it| it.parse().ok()).unwrap_or(1)); *X }) == 0 { return None; }
         let width = self.full_width();
         if !(1..=self.group_bytes(width)).contains(&window.length) {
             return None;
