@@ -39,6 +39,11 @@ pub trait SegmentReader: Send + Sync {
         false
     }
 
+    /// Where `span` of `blob` can be cut into halves that cost no more to read than the whole, if anywhere.
+    fn halfway(&self, _blob: &Blob, _span: ByteRange) -> Option<u64> {
+        None
+    }
+
     /// All of an index or a manifest.
     async fn read_whole(&self, blob: &Blob) -> Result<Vec<u8>, SheafError>;
 

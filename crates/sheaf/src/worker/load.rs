@@ -6,18 +6,29 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use sheaf_aggregator::Pipeline;
+use sheaf_aggregator::{Overlap, Pipeline};
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Segment};
 use sheaf_core::message::aggregator::{AggregatorError, Done};
 use sheaf_core::{ByteRange, SheafError, Status};
-use sheaf_net::Step;
+use sheaf_net::{Budget, Step};
 use sheaf_store::SegmentReader;
 
 use super::RunningStrand;
 
+/// A window's room, in halves. While one half is copied to the application, the other is on its way.
+const WHOLE: usize = 2;
+
 fn other_bytes() -> AggregatorError {
     Status::Invalid.because("the segments hold other bytes than it asks for").into()
+}
+
+/// The parts in which a window's `span` is read, and the room that each takes.
+fn parts_of(span: ByteRange, halfway: Option<u64>) -> Vec<(ByteRange, usize)> {
+    match halfway {
+        Some(at) => vec![(ByteRange::new(span.start, at), 1), (ByteRange::new(at, span.end), 1)],
+        None => vec![(span, WHOLE)],
+    }
 }
 
 impl RunningStrand {
@@ -27,13 +38,15 @@ impl RunningStrand {
         segments: &[Arc<Segment>],
     ) -> Result<Done, AggregatorError> {
         let mut rest = self.range;
+        let room = Budget::new(WHOLE * self.room.windows as usize);
         for segment in segments {
             let entries = reader.entries(segment).await?;
             let first = entries.first().ok_or_else(other_bytes)?;
             let (overlap, window) = self.pace(reader.is_copied(&first.data).await);
-            let split = { static X: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_SPLIT").ok().and_then(|it| it.parse().ok()).unwrap_or(1)); *X };
-            let window = window / split;
-            let overlap = match overlap { sheaf_aggregator::Overlap::AtMost(n) => sheaf_aggregator::Overlap::AtMost(n * split as usize), it => it };
+            let overlap = match overlap {
+                Overlap::AtMost(windows) => Overlap::AtMost(WHOLE * windows),
+                Overlap::InTurn => Overlap::InTurn,
+            };
             let mut pipeline = Pipeline::new(&self.host, overlap);
             for entry in entries.into_iter().map(Arc::new) {
                 let extents: Extents = entry.extents.within(self.range).collect();
@@ -47,8 +60,15 @@ impl RunningStrand {
                 let end = first + extents.bytes();
                 for start in (first..end).step_by(window as usize) {
                     let span = ByteRange::new(start, end.min(start + window));
-                    let stages = self.clone().load_window(reader.clone(), entry.clone(), span);
-                    pipeline.push(stages).await?;
+                    for (span, halves) in parts_of(span, reader.halfway(&entry.data, span)) {
+                        let stages = self.clone().load_window(reader.clone(), entry.clone(), span);
+                        let room = room.clone();
+                        let in_room = async move {
+                            let _room = room.reserve(halves).await;
+                            stages.await
+                        };
+                        pipeline.push(in_room).await?;
+                    }
                 }
             }
             pipeline.drain().await?;

@@ -4,7 +4,7 @@
 //! holds anything else. So a server with an old or wrong disk can fail a read, but not falsify it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -29,6 +29,9 @@ use crate::encode::{encoded_footprint, read_encoded};
 /// How often one read begins again because servers have restarted under it.
 const MOST_RESTARTS: usize = 8;
 
+/// The fewest stripes in half a read. A late one is found only by comparing it with several others.
+const LEAST_IN_HALF: usize = 4;
+
 /// A range of the stripe with some index in its group.
 type StripeRange = (usize, ByteRange);
 
@@ -51,6 +54,8 @@ pub struct Reader {
     /// Parts that are read only as a last resort, although their servers are in order.
     shunned: Mutex<LostParts>,
     others_wait: Option<OthersWait>,
+    /// Whether a stripe has been late or lost.
+    has_needed_parity: AtomicBool,
     traffic: AtomicU64,
 }
 
@@ -62,6 +67,7 @@ impl Reader {
             suspects,
             shunned: Mutex::default(),
             others_wait: None,
+            has_needed_parity: AtomicBool::new(false),
             traffic: AtomicU64::new(0),
         }
     }
@@ -155,6 +161,7 @@ impl Reader {
                     read.handle(ReadEvent::MemoryReserved)?;
                 }
                 ReadAction::ReserveMemory => {
+                    self.has_needed_parity.store(true, Relaxed);
                     let reserved = self.reserve(group, wanted, &permit).map(Ok);
                     pending.push(Either::Right(Either::Right(reserved)));
                 }
@@ -301,6 +308,20 @@ impl SegmentReader for Reader {
             return read_encoded(self, encoded, span, place).await;
         }
         self.despite_restarts(|| self.read_into(&entry.data, span, place.take())).await
+    }
+
+    fn halfway(&self, blob: &Blob, span: ByteRange) -> Option<u64> {
+        if ({ static X: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_HALVES").ok().and_then(|it| it.parse().ok()).unwrap_or(1)); *X }) == 0 { return None; }
+        let Blob::Groups(groups) = blob else { return None };
+        let has_suspect = |group: &Group| (0..group.width()).any(|at| self.is_suspect(group, at));
+        // A rebuild in one half would fetch the other half again, and need memory for it.
+        if self.has_needed_parity.load(Relaxed) || groups.iter().any(has_suspect) {
+            return None;
+        }
+        let stripes = Vec::from_iter(cut(groups.iter().flat_map(data_lengths), span));
+        let first_half = &stripes[..stripes.len() / 2];
+        let bytes: u64 = first_half.iter().map(|(_, range)| range.len()).sum();
+        (first_half.len() >= LEAST_IN_HALF).then_some(span.start + bytes)
     }
 
     async fn read_whole(&self, blob: &Blob) -> Result<Vec<u8>, SheafError> {
