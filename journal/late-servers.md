@@ -39,7 +39,25 @@ Three runs of each build in turn, on 32 cores, with disks played by a shim. The 
 | disk hung | 3.7, 4.4, 5.2 | 1.9, 2.0, 2.0 | up to 0.1 | up to 0.2 |
 | disk ten times slower | 5.7, 7.7, 5.5 | 2.3, 2.5, 2.2 | up to 4.7 | up to 0.2 |
 
+## Mending from the ranks
+
+The rebuild, which read 16 stripes for each that was lost, was about 1 s of what a fault added. The ranks still have those bytes.
+
+- **A lost data stripe is taken from the ranks**, by a walk through just its extents. Lost parity is made from its whole window. Either must match the
+  checksum in the index, or it is rebuilt from parity after all. The task goes where the save's went, so each node mends its own share, which is at most a sixteenth of what it wrote.
+- **Confirming and reading are raced like sealing**, by one function. A round that has failed already waits for no late server.
+- **An aggregator tells the coordinator which server it found late.** The manifest is then written elsewhere, and that server's seal gets a quarter of the usual grace.
+- **A separate aggregator that leaves a probe unanswered for 0.5 s is raced** by idle ones, and gets no task until it answers. Nothing is revoked for that.
+
+| option | why not |
+| --- | --- |
+| run the save's task again, and write only what is lost | It packs or pulls two thirds of every affected cell, which is 16 times the loss again |
+| mend during the transfer | The disks are the limit then too, and the mending afterwards takes about 0.15 s |
+| have every writer avoid a server that one has found late | Behind long queues all stripes are placed before any writer knows |
+
+TABLE
+
 ## What is left
 
-The rebuild itself, which reads 16 stripes for each that is lost, is about 1 s of what a fault adds. Writing those stripes from
-the ranks' memory would remove that. It was not begun.
+- A compressed entry is rebuilt from parity. Encoding it again would have to give the very same bytes.
+- Ranks that write strands do not pass on which server they found late.

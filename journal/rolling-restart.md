@@ -2,59 +2,50 @@
 
 ## The problem
 
-With 96 servers restarted 1 s apart, a save of 3 s ended in `SHEAF_UNAVAILABLE` after 35 s. Three restarts within one save
-were enough. `outages/rolling_restart_fails_saves` shows it on six servers. There were four causes.
+With 96 servers restarted 1 s apart, a save of 3 s ended in `SHEAF_UNAVAILABLE` after 35 s. A restart loses what that server
+had not sealed, nothing was sealed until all was written, and a commit needed a round with no loss anywhere.
 
-1. A new boot deleted all that the last had not sealed. So restarts added up beyond parity, and cells were saved again, into the next restart.
-2. Every round sealed all new parts again, and a new boot refuses to seal an earlier boot's. So parts that were already durable were rebuilt.
-3. In a quick roll one server is always down, and its sealed parts were rebuilt too.
-4. Each such round counted towards the refusal.
+A first design kept those rounds, and made them more patient. It kept unsealed files readable as *leftovers*, remembered which seals had been
+answered, ran fewer tasks at once, and reset the refusal clock after a round that made *headway*. One lap then failed no save. But in the
+simulator's `rolling-restart`, where half the rolls never end and a lap can take 6 s, 11 seeds of 100 had an error, and 37 took over 30 s.
+Whatever a round wrote was at risk until the next round's seal, and there was always a next restart before that.
 
-## The rule
+## The rules
 
-A restart costs only what that server had not sealed, and that is copied.
+- **A lost stripe comes from the ranks** ([why](late-servers.md)), so mending writes no more than was lost.
+- **A rebuild seals what it writes**, and writes again what a restart took in between. A pass that loses more than half is followed by one of half the size.
+  The manifest of every round but the first is treated likewise. So restarts cost a save one further round, and no more.
+- **A writer that has seen a server restart has each segment sealed as it ends.** A healthy save still has one seal.
+- **A confirmation waits for a server that is restarting.** Once one has come back, inherited parts are read in 32 requests, so that a restart loses only one.
 
-- The server keeps those files as *leftovers*. They never count as stored. A reader that knows a stripe's checksum can have the stripe.
-- The coordinator remembers which seals were answered. The confirmation after the last sync is unchanged.
-- A round that makes *headway* resets the refusal clock. Only finitely many can.
-- A read that loses more servers than parity covers begins again if one of them is back.
+Headway, the limit on tasks, and the coordinator's own early seals are gone. Leftovers stay: a draft has no rank to ask,
+and a segment's index must outlive a lap that is quicker than its seal. The confirmation after the last sync is unchanged.
 
-SIGTERM needs no handling of its own: draining would not help SIGKILL, and would be a second mechanism.
+## What each step gave
+
+Seeds of `rolling-restart` that broke a promise, by an error or by taking over 30 s. The changes within a row were not measured apart.
+
+| step | seeds |
+| --- | ---: |
+| the first design | 29 of 60 |
+| stripes from the ranks; rebuilds seal; the coordinator seals finished tasks once a second | 25 of 60 |
+| inherited parts are read in batches; tasks do not avoid a server that has just gone; sources of a rebuild are read whole | 21 of 100 |
+| writers seal each segment, in place of the coordinator; a rebuild waits for its seal while the server answers; a late hedge is hedged; a server reads less as it starts | **0 of 100** |
+
+The wrong guesses, in the order in which they were found:
+
+- That the rounds were the cause. With those mended, 22 of the 25 seeds failed in the *partial* save. Reading what it inherits took a server 4.8 s, in one request, and the server was never up for so long.
+- That a task should avoid a server that is down when it begins. In a roll that one is soon back and another is gone, so groups were written again whole for want of a place.
+- That leftovers can stand in for any stripe. Only a whole one can be checked, and a rebuild of a short last stripe asked for parts of the others.
+- That a server which answers is back. It had read both its copies of the catalog to their ends, zeros included, and the simulator's slow disks took about 1.3 s over that.
+- That a writer's own seal needs no fence. A slow disk wrote the trailer 8 s after the epoch had been fenced. No reader could see it, but promise 5 says that it is refused. So that is a request of its own, `SealOwn`.
 
 ## Not built
 
-**The new boot takes over the open objects**, from a log of their checksums. That would make a restart nearly free. But it must
-either trust unsynced bytes, which is wrong after any loss of power that it fails to notice, or read them all, and then sync a
-file whose earlier sync may have failed. It also adds a write to every stripe of a healthy save.
+**Draining on SIGTERM.** SIGKILL has the same target, and would need all the rest anyway.
 
-## What the simulator showed
+**The new boot takes over the open objects**, from a log of their checksums. That would make a restart nearly free. But it must either trust unsynced bytes, which is
+wrong after any loss of power that it fails to notice, or read them all from one disk, which takes longer than writing them to many.
 
-`rolling-restart` has disks that take 3 s for a save, and half its rolls never end, with a lap of as little as 6 s.
-
-| step | seeds with an error | seeds over 30 s |
-| --- | ---: | ---: |
-| leftovers, remembered seals, headway | 8 of 34 | 20 |
-| seal as tasks end; copy leftovers where parity would read more; fewer tasks at once; no confirmation in a round that has failed | 1 of 40 | 14 |
-| mend the manifest; repeat a scrub; and strands, which came in at the same time | 11 of 100 | 37 |
-| the same, with one lap under each job (`one-roll`) | 0 of 100 | 1 |
-
-The changes within a row were not measured apart, so it is not known that mending the manifest helps. A seed ends at its
-first late call, which hides any later error. The wrong guesses:
-
-- That rounds would shrink by themselves. A rebuild from parity of half the stripes took longer than a lap, and lost as much again.
-- That parity is always the quicker source. It is while few servers have lost anything, since a leftover comes from one disk.
-- A server that missed two seals, and was back each time before the round ended, counted as failing and was avoided for good.
-- The manifest was written whole in each round. With a restart every 0.3 s, thirty rounds in a row each lost a part of it.
-- A server that was killed while it read inherited parts had all of them rebuilt.
-
-## With real processes
-
-Three runs of each build in turn, on 32 cores, with disks played by a shim. The later build also has strands. 24 servers got SIGTERM 1 s apart, under saves of 3 s.
-Before, the save failed in two runs, and took 28 s in the third. Now every save succeeds, and the worst takes 4.9, 4.9 and 5.0 s.
-
-## What is left
-
-**A roll that never ends can still fail a save.** Every error above came after nine laps or more. One rebuild task and one
-manifest take a few seconds on those disks, and lose a part in that time nearly always. Once every server has been blamed, such
-rounds make no headway. Two things to try: put rebuilt stripes on the servers that restarted last, and rebuild a part as soon as its early seal fails.
-Counting every such round as headway would end the errors, but servers that crash at each seal would then hold a call for ever.
+**Sealing every segment as it ends, always.** That costs a sync of each server's folder for each segment, and was slower on small servers ([domains.md](domains.md)).
+The price of not doing so is that a first quick lap at the end of a long save has all of it written again.

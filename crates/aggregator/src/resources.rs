@@ -74,6 +74,10 @@ impl Resources {
         &*self.storage
     }
 
+    pub fn servers(&self) -> &Servers {
+        &self.servers
+    }
+
     pub fn server_reader(&self, request: &RunTask, others_wait: OthersWait) -> Reader {
         Reader::new(&self.servers, request.avoid.clone()).making_way(others_wait)
     }

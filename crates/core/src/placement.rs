@@ -179,7 +179,21 @@ impl Placement {
         self.find(server).is_some_and(|candidate| late == Some(candidate.domain))
     }
 
-    fn late_since(&self, since: Duration) -> Option<ServerId> {
+    /// Takes another writer's word that `server` is late.
+    pub fn note_late(&mut self, server: ServerId, now: Duration) {
+        self.late = self.find(server).map(|candidate| (candidate.domain, now)).or(self.late);
+    }
+
+    /// Whether the failure domain of `server` is still ranked last for having been late.
+    pub fn was_late(&self, server: ServerId, now: Duration) -> bool {
+        let late = self.late_since(now.saturating_sub(timeouts::SERVER_PACE_HALF_LIFE));
+        self.candidates
+            .iter()
+            .any(|candidate| candidate.id == server && late == Some(candidate.domain))
+    }
+
+    /// A server of the failure domain that has last been found late, if that was `since` then.
+    pub fn late_since(&self, since: Duration) -> Option<ServerId> {
         self.late.filter(|(_, at)| *at >= since).map(|(domain, _)| domain)
     }
 
@@ -245,6 +259,16 @@ mod tests {
         let later = Duration::from_secs(120);
         answer_all(&mut placement, 1..10, later);
         assert!(placement.choose(9, &[], |_| true, later).contains(&ServerId(0)));
+    }
+
+    #[test]
+    fn a_server_that_another_writer_found_late_is_ranked_last_for_a_while() {
+        let mut placement = Placement::new(&cluster(10, 1), 0, 1);
+        let first = placement.choose(1, &[], |_| true, START)[0];
+        placement.note_late(first, START);
+        assert_eq!(placement.choose(10, &[], |_| true, START).last(), Some(&first));
+        assert!(placement.was_late(first, START));
+        assert!(!placement.was_late(first, 2 * timeouts::SERVER_PACE_HALF_LIFE));
     }
 
     #[test]

@@ -22,12 +22,21 @@ use crate::format::{Kind, record};
 use crate::objects::{ExclusiveObject, Object, Seen, State};
 use crate::server::Server;
 
+/// Who wants an object sealed.
+#[derive(Clone, Copy)]
+pub(crate) enum Sealer {
+    /// Its writer, for which nothing is written once it has been fenced.
+    Writer,
+    /// Its coordinator, or this server. Neither need wait for the catalog.
+    Other,
+}
+
 impl Server {
-    pub(crate) async fn seal(self: Arc<Self>, parts: Vec<Part>) -> PartErrors {
+    pub(crate) async fn seal(self: Arc<Self>, parts: Vec<Part>, sealer: Sealer) -> PartErrors {
         self.host.step(Step::ServerSealing).await;
         let (ours, earlier): (Vec<_>, Vec<_>) =
             parts.into_iter().partition(|part| part.boot == self.boot);
-        self.seal_open_ones(ours.iter().map(|part| part.object).collect()).await;
+        self.seal_open_ones(ours.iter().map(|part| part.object).collect(), sealer).await;
         let PartErrors(mut refused) = self.confirm_sealed(ours).await;
         refused.extend(earlier.iter().map(|part| (part.object, ServerError::Missing)));
         PartErrors(refused)
@@ -43,16 +52,16 @@ impl Server {
             if idle.is_empty() {
                 return;
             }
-            self.seal_open_ones(idle).await;
+            self.seal_open_ones(idle, Sealer::Other).await;
         }
     }
 
-    async fn seal_open_ones(self: &Arc<Self>, ids: BTreeSet<ObjectId>) {
+    async fn seal_open_ones(self: &Arc<Self>, ids: BTreeSet<ObjectId>, sealer: Sealer) {
         let batch = self.hold_open_ones(ids).await;
         if !batch.is_empty() {
             let (server, (done, finished)) = (self.clone(), oneshot::channel());
             let sealing = async move {
-                server.seal_batch(batch).await;
+                server.seal_batch(batch, sealer).await;
                 done.send(())
             };
             self.host.task(sealing).detach();
@@ -76,10 +85,41 @@ impl Server {
 
     /// All trailers are written before any file is synced, so that the file system can commit the
     /// growth of all the files at once.
-    async fn seal_batch(self: Arc<Self>, batch: Vec<ExclusiveObject>) {
-        let batch = self.advance(batch, DiskAccess::Other, Self::write_trailer).await;
+    async fn seal_batch(self: Arc<Self>, batch: Vec<ExclusiveObject>, sealer: Sealer) {
+        let batch = match sealer {
+            Sealer::Other => self.advance(batch, DiskAccess::Other, Self::write_trailer).await,
+            Sealer::Writer => self
+                .each(batch, Self::write_trailer_unless_fenced)
+                .await
+                .into_iter()
+                .flatten()
+                .collect(),
+        };
         let batch = self.advance(batch, DiskAccess::Sync, Self::sync_file).await;
         self.on_disk_to(DiskAccess::Sync, move |server| server.publish(batch)).await;
+    }
+
+    /// Gives the object back if it now has its trailer. One that may be fenced stays open.
+    async fn write_trailer_unless_fenced(
+        self: Arc<Self>,
+        mut object: ExclusiveObject,
+    ) -> Option<ExclusiveObject> {
+        loop {
+            self.fences.admit(object.id).await.ok()?;
+            // While this queues for the disk, the epoch may be fenced, or the fence lease lapse.
+            let attempt = move |server: &Self| {
+                let is_permitted = server.fences.verdict(object.id) == Some(Ok(()));
+                if is_permitted && let Err(error) = server.write_trailer(&object) {
+                    server.handle_disk_error(&object, &error);
+                    return None;
+                }
+                Some((object, is_permitted))
+            };
+            match self.on_disk(attempt).await? {
+                (written, true) => return Some(written),
+                (unwritten, false) => object = unwritten,
+            }
+        }
     }
 
     /// Takes every object through `step`, side by side, and drops those that fail it.

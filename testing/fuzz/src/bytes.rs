@@ -95,7 +95,7 @@ const DECODERS: &[fn(&[u8])] = decoders! {
         aggregator::Appoint, aggregator::IntroduceMember, aggregator::PassOn, aggregator::FindMembersLateFile,
         aggregator::FindLateFile,
         post::HandOver, post::Relay, post::PaintRank, post::ClearRank,
-        server::Write, server::Read, server::Seal, server::Confirm, server::Scrub, server::Fence,
+        server::Write, server::Read, server::Seal, server::SealOwn, server::Confirm, server::Scrub, server::Fence,
         server::Replicate, server::ExpectServer, server::DescribeCopy, server::FetchCopy,
         server::LocateCopy, server::Inventory, server::Delete, server::Probe, Swap,
         server::ListAside, server::ReleaseAside, server::Testify, server::FindServer,

@@ -110,6 +110,12 @@ impl Plan {
         (is_fresh && self.file.has_arrays).then(|| ARRAY_NAMES[self.salt as usize % 2])
     }
 
+    /// The same plan with [content](Self::content) that does not shrink, so that its time can be compared.
+    pub fn incompressible(self) -> Self {
+        let salt = if self.salt.is_multiple_of(3) { self.salt ^ 1 } else { self.salt };
+        Self { salt, ..self }
+    }
+
     /// What a save puts in `range`. No byte of it is zero.
     pub fn content(&self, range: ByteRange) -> impl Iterator<Item = u8> {
         // A third of the plans compress. Only every 32nd of their bytes depends on its offset.

@@ -85,13 +85,9 @@ fn a_lost_or_crawling_server_adds_little_to_a_save() {
     holds(LostServer, 48, listed);
 }
 
-/// Only the disk that crawls is a known issue. A server that is lost must be in time.
 #[test]
-#[should_panic = "known issue"]
 fn a_lost_or_crawling_server_adds_little_to_a_save_whose_disks_have_long_queues() {
-    let late = sweep(Scenario::LongQueues, common::seeds(48), None, usize::MAX).violations;
-    assert!(late.values().all(|it| it.description.starts_with("Crawl made")), "{late:?}");
-    assert!(late.is_empty(), "known issue: {late:?}");
+    holds(Scenario::LongQueues, 48, "timed Restart, timed PowerLoss, timed Isolation, timed Crawl");
 }
 
 #[test]

@@ -39,7 +39,7 @@ pub async fn rebuild(
     counter.count(segment.bytes.saturating_sub(taken.bytes));
     let mut traffic = taken.traffic;
     traffic.storage += reader.traffic() + rebuilt.traffic;
-    Ok(Done { segments: vec![rebuilt.stored], sealed: rebuilt.sealed, bytes: 0, traffic })
+    Ok(Done { segments: vec![rebuilt.stored], sealed: rebuilt.sealed, traffic, ..Done::default() })
 }
 
 /// The ranks' bytes of the cell that a segment was saved from.

@@ -26,6 +26,11 @@ impl Attempt<'_> {
 
         let stats: Vec<_> = tasks.iter().map(|task| &task.stats).collect();
         let mut schedule = Schedule::of(&self.context.cluster, &stats, queues, self.last_epoch);
+        // Tasks are held back so that another aggregator can take them, and here there is none. A load
+        // waits for its indexes first, which leaves the windows idle if servers are slow to answer.
+        if aggregators.len() == 1 && tasks.iter().all(|it| matches!(*it.task, Task::Load(_))) {
+            schedule.run_most();
+        }
         for (task, aggregator) in (0..tasks.len()).filter_map(|it| Some((it, pinned_to(&it)?))) {
             schedule.pin(task, aggregator);
         }

@@ -243,6 +243,8 @@ impl Dispatch<'_, '_> {
             events::task_done(self.attempt.id, grant, node, done.bytes, self.started..now);
             self.attempt.report.traffic += done.traffic;
             self.attempt.seals.note_sealed(&done.sealed);
+            // The manifest and the seal would each have to find that out again.
+            done.late_server.inspect(|server| self.attempt.context.servers.note_late(*server));
             if let Some(files) = &mut self.late_files {
                 files.finished(grant, &self.tasks[grant.task], now);
             }

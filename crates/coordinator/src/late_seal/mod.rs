@@ -172,7 +172,12 @@ fn until_hedge<'c>(
     let shortest_absence = shortest_absence.min().filter(|_| findings.has_seen_restart);
     let for_return =
         shortest_absence.map(|it| timeouts::restart_patience(cluster).saturating_sub(it));
-    let for_answer = answers.hedge_after(host.now() - began, cost);
+    // The writers have waited for such a server already. The ranks' bytes are cheap to write again.
+    let is_known = cost.is_from_ranks && answers.awaited().iter().all(|it| servers.was_late(*it));
+    let for_answer = match is_known {
+        true => (host.now() - began).max(cost.grace) / 4,
+        false => answers.hedge_after(host.now() - began, cost),
+    };
     let awaited = answers.awaited().clone();
     async move {
         host.sleep(for_return.unwrap_or_default()).await;

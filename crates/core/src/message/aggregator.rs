@@ -163,6 +163,8 @@ pub struct Done {
     pub segments: Vec<Arc<Segment>>,
     /// The parts that it has had sealed itself. No other is durable yet.
     pub sealed: Vec<Part>,
+    /// A server for which alone its aggregator has had to wait meanwhile.
+    pub late_server: Option<ServerId>,
     /// Bytes taken from or given to ranks.
     pub bytes: u64,
     /// What crossed the network.

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
-use sheaf_core::message::server::{Fence, ServerError, Write};
+use sheaf_core::message::server::{Fence, SealOwn, ServerError, Write};
 use sheaf_core::{AttemptId, Call, Epoch, ObjectId, timeouts};
 use sheaf_server::{Disk, Space, Stat};
 
@@ -36,6 +36,26 @@ async fn a_fence_holds_at_once_and_across_an_empty_disk() {
     let rig = rig.restart().await;
     assert_eq!(rig.put(0, 1, 1).await, Err(ServerError::Fenced));
     assert_eq!(rig.inventory().await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_can_seal_its_own_object_only_until_it_is_fenced_whether_or_not_the_server_was_told()
+ {
+    for is_told in [true, false] {
+        let rig = Rig::new().await;
+        rig.put(0, 0, 1).await.unwrap();
+        rig.put(1, 0, 1).await.unwrap();
+        assert_eq!(rig.ask(SealOwn(rig.part(0, 1))).await.0, []);
+        if is_told {
+            fence(&rig).await;
+        } else {
+            rig.site.fence_in_catalog().await;
+            rig.site.host.sleep(timeouts::fence_lease(&rig.site.cluster)).await;
+        }
+        let used = rig.site.disk.used();
+        assert_eq!(rig.ask(SealOwn(rig.part(1, 1))).await.0.len(), 1);
+        assert_eq!((rig.site.disk.used(), rig.health().await.counters.syncs), (used, 1));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,8 +1,10 @@
-//! Whether a server lags or crawls, by the time that it takes to answer probes.
+//! Whether a server lags or crawls, by the time that it takes to answer probes, and which one writers find late.
 
 use std::time::Duration;
 
-use sheaf_core::{Cluster, timeouts};
+use sheaf_core::{Cluster, ServerId, timeouts};
+
+use super::Servers;
 
 /// A slow server gives a quick answer now and then. It takes this many in a row to show that it is well.
 const ANSWERS_TO_RECOVER: u32 = 4;
@@ -42,6 +44,23 @@ impl Pace {
     /// A server that crawls also lags.
     pub fn crawls(self, now: Duration) -> bool {
         now < self.crawls_until
+    }
+}
+
+impl Servers {
+    /// The server that this process's writers have last found late, if that was `since` then.
+    pub fn late_since(&self, since: Duration) -> Option<ServerId> {
+        self.placement.lock().late_since(since)
+    }
+
+    /// Takes another process's word that `server` is late.
+    pub fn note_late(&self, server: ServerId) {
+        self.placement.lock().note_late(server, self.host.now());
+    }
+
+    /// Whether `server` has lately been found late, by this process or by one whose word it has taken.
+    pub fn was_late(&self, server: ServerId) -> bool {
+        self.placement.lock().was_late(server, self.host.now())
     }
 }
 

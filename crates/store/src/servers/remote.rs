@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use sheaf_core::hedge::LastResort;
 use sheaf_core::image::Part;
 use sheaf_core::message::Request;
-use sheaf_core::message::server::{PartErrors, Probe, Read, Seal, ServerError};
+use sheaf_core::message::server::{PartErrors, Probe, Read, SealOwn, ServerError};
 use sheaf_core::{Boot, Cluster, ServerId, timeouts};
 use sheaf_net::{Bulk, Host, LinkError, Peer};
 
@@ -233,7 +233,7 @@ impl Remote {
                 }
             }
         };
-        let request = Seal(vec![part]);
+        let request = SealOwn(part);
         let answer = tokio::select! {
             biased;
             answer = self.call(&request) => answer,
@@ -436,7 +436,7 @@ impl Drop for MonitorOnDrop<'_> {
 
 #[cfg(test)]
 mod tests {
-    use sheaf_core::message::server::Health;
+    use sheaf_core::message::server::{Health, Seal};
     use sheaf_core::testing::cluster;
     use sheaf_net::testing::TestMachine;
     use sheaf_net::{Address, Incoming, Router};

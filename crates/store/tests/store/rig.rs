@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use sheaf_core::cluster::ServerConfig;
 use sheaf_core::image::{Blob, Part};
 use sheaf_core::message::server::{
-    ExpectServer, Health, PartErrors, Probe, Read, Seal, ServerError, Write,
+    ExpectServer, Health, PartErrors, Probe, Read, Seal, SealOwn, ServerError, Write,
 };
 use sheaf_core::{AttemptId, Boot, ByteRange, Call, Cluster, Epoch, ObjectId, RunId, ServerId};
 use sheaf_net::testing::TestMachine;
@@ -104,6 +104,7 @@ impl Disk {
             })
             .on(|_, _: Incoming<ExpectServer>| std::future::ready(Ok(())))
             .on(|disk, asked: Incoming<Seal>| disk.sync(asked.request))
+            .on(|disk, asked: Incoming<SealOwn>| disk.sync(Seal(vec![asked.request.0])))
             .on(|disk, _: Incoming<Probe>| std::future::ready(disk.health()))
             .build()
     }

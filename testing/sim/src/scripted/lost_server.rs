@@ -113,7 +113,7 @@ async fn timed_save(world: &Arc<World>, name: &str, nodes: u64) -> Duration {
 
 async fn timed_save_of(world: &Arc<World>, name: &str, nodes: u64, stripes: u64) -> Duration {
     let (file, began) = (File::dense(name, stripes * world.cluster.stripe), world.now());
-    run(world, in_blocks(world, &file, 2 * nodes)).await;
+    run(world, in_blocks(world, &file, 2 * nodes).incompressible()).await;
     world.now() - began
 }
 

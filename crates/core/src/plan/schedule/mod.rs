@@ -160,6 +160,11 @@ impl Schedule {
         Self { race_cost: cost, ..self }
     }
 
+    /// Lets each aggregator run as many tasks at once as it has memory for.
+    pub fn run_most(&mut self) {
+        self.max_running = MAX_RUNNING as usize;
+    }
+
     /// Gives `task` to `aggregator`, and to no other unless that one fails or loses a race.
     pub fn pin(&mut self, task: usize, aggregator: usize) {
         self.tasks[task].is_pinned = true;
