@@ -1,9 +1,10 @@
 //! What an aggregator's tasks work with: its memory, and the servers or the folder.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use sheaf_core::message::aggregator::RunTask;
-use sheaf_core::{Cluster, RunId};
+use sheaf_core::message::aggregator::{FindLateFile, RunTask};
+use sheaf_core::{Cluster, ObjectId, RunId};
 use sheaf_net::Host;
 use sheaf_store::{
     Encoder, OthersWait, Reader, SegmentReader, SegmentWriter, Servers, Storage, WriteOptions,
@@ -11,6 +12,7 @@ use sheaf_store::{
 };
 
 use crate::memory::MemoryBudgets;
+use crate::strands::StrandClocks;
 
 /// Its clones share their memory budgets.
 #[derive(Clone)]
@@ -21,6 +23,7 @@ pub struct Resources {
     /// Which writer this aggregator is, of how many. Writers start at different servers.
     pub writer: (usize, usize),
     pub encoder: Encoder,
+    pub strand_clocks: StrandClocks,
     servers: Arc<Servers>,
     storage: Arc<dyn Storage>,
 }
@@ -35,7 +38,17 @@ impl Resources {
         let servers = Servers::new(host, &cluster, writer.0, writer.1);
         let storage = open_storage(host, &servers);
         let encoder = Encoder::new(host);
-        Self { host: host.clone(), cluster, memory, writer, encoder, servers, storage }
+        let strand_clocks = StrandClocks::default();
+        Self {
+            host: host.clone(),
+            cluster,
+            memory,
+            writer,
+            encoder,
+            strand_clocks,
+            servers,
+            storage,
+        }
     }
 
     /// The same resources with the servers that the cluster file has now, if those have changed.
@@ -68,6 +81,14 @@ impl Resources {
             may_abandon: true,
         };
         self.storage.writer(request.object(serial), options)
+    }
+
+    /// The file of a grant that has waited longest, in this process or in its ranks, and how long.
+    pub fn late_file(&self, grant: &FindLateFile) -> Option<(ObjectId, Duration)> {
+        let own = self.storage.longest_call(grant.attempt, grant.epoch);
+        let of_ranks = self.strand_clocks.last_move(grant);
+        let of_ranks = of_ranks.map(|(object, at)| (object, self.host.now() - at));
+        own.into_iter().chain(of_ranks).max_by_key(|(_, waited)| *waited)
     }
 
     pub fn storage(&self) -> &dyn Storage {

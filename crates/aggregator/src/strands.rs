@@ -5,17 +5,19 @@
 //! - The bytes of a rank whose strand fails are moved in windows, as are those of ranks that have none.
 //!   So a strand's error is never the task's, and costs no other rank its work.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::try_join;
 use futures::stream::FuturesUnordered;
-use sheaf_core::message::aggregator::{AggregatorError, Cell, Done, RunTask, Task, TaskResult};
+use sheaf_core::message::aggregator::{
+    AggregatorError, Cell, Done, FindLateFile, RunTask, Task, TaskResult,
+};
 use sheaf_core::message::rank::{RunStrand, StrandWork};
 use sheaf_core::strands::{Crew, Finished, Room, Strand, StrandTotals, Strands, servers_checksum};
-use sheaf_core::{Rank, SheafError, Status, timeouts};
+use sheaf_core::{ObjectId, Rank, SheafError, Status, timeouts};
 use tokio::sync::Mutex;
 
 use crate::load::load;
@@ -32,6 +34,31 @@ const SERIALS_EACH: u32 = 100_000;
 
 type NewWalker<'w, 'a> = &'w (dyn Fn(&'a Cell) -> Walker + Sync);
 
+/// The strand of a task that last began or moved, and when. There is none once any has ended, since a late
+/// one is then told by [`Finished`].
+type StrandClock = parking_lot::Mutex<Option<(ObjectId, Duration)>>;
+
+/// The clocks of an aggregator's tasks, by which the coordinator finds one whose strands are all stuck.
+#[derive(Clone, Default)]
+pub struct StrandClocks(Arc<parking_lot::Mutex<Vec<Weak<StrandClock>>>>);
+
+impl StrandClocks {
+    fn start(&self, first: ObjectId, now: Duration) -> Arc<StrandClock> {
+        let clock = Arc::new(StrandClock::new(Some((first, now))));
+        let mut all = self.0.lock();
+        all.retain(|other| other.strong_count() > 0);
+        all.push(Arc::downgrade(&clock));
+        clock
+    }
+
+    /// What the clock of `grant` shows.
+    pub fn last_move(&self, grant: &FindLateFile) -> Option<(ObjectId, Duration)> {
+        let all = self.0.lock();
+        let mut shown = all.iter().filter_map(|clock| *clock.upgrade()?.lock());
+        shown.find(|(id, _)| (id.attempt, id.epoch) == (grant.attempt, grant.epoch))
+    }
+}
+
 pub struct StrandedTask<'a> {
     resources: &'a Resources,
     request: &'a RunTask,
@@ -45,6 +72,7 @@ pub struct StrandedTask<'a> {
     /// How many strands and walks have begun.
     begun: AtomicU32,
     finished: parking_lot::Mutex<Finished>,
+    clock: Arc<StrandClock>,
     /// A task has memory for the lists and indexes of one walk.
     walking: Mutex<()>,
 }
@@ -85,6 +113,7 @@ impl<'a> StrandedTask<'a> {
             room: Room::among(cluster, count, budget),
             begun: AtomicU32::new(0),
             finished: Default::default(),
+            clock: resources.strand_clocks.start(request.object(0), resources.host.now()),
             walking: Mutex::default(),
         })
     }
@@ -120,24 +149,36 @@ impl<'a> StrandedTask<'a> {
         let _room = self.resources.memory.lend(self.room.bytes()).await;
         let request = self.request_for(strand);
         let began = self.resources.host.now();
+        self.note_move(request.id);
         let mut counted = 0;
         let watch = async {
             loop {
                 self.resources.host.sleep(timeouts::STRAND_PROGRESS).await;
                 let moved = self.leader.strand_progress(rank, request.id).await.max(counted);
+                if moved > counted {
+                    self.note_move(request.id);
+                }
                 self.counter.count(moved - counted);
                 counted = moved;
             }
         };
         let done = tokio::select! {
             biased;
-            done = self.leader.run_strand(rank, &request) => done?,
-            error = self.until_late(strand.bytes) => return Err(error),
+            done = self.leader.run_strand(rank, &request) => done,
+            error = self.until_late(strand.bytes) => Err(error),
             never = watch => never,
         };
+        *self.clock.lock() = None;
+        let done = done?;
         self.finished.lock().note(strand.bytes, self.resources.host.now() - began);
         self.counter.count(done.bytes.saturating_sub(counted));
         Ok(done)
+    }
+
+    fn note_move(&self, strand: ObjectId) {
+        if let Some(shown) = &mut *self.clock.lock() {
+            *shown = (strand, self.resources.host.now());
+        }
     }
 
     /// Ends when a strand of so many `bytes` should be written again. A file stays on the storage target that

@@ -6,7 +6,8 @@
 //! that any of the node's ranks maps, once and in full.
 //!
 //! The kernel's peak is of private and shared pages together, so windows that are mapped later would
-//! hide an earlier private peak. It is therefore also read just before each window is mapped.
+//! hide an earlier private peak. It is therefore also read just before each window is mapped. Windows that
+//! are discarded would stay in the peak, and pass for private. So the peak is then noted, and reset.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -21,14 +22,40 @@ use crate::limits;
 /// Mapped bytes, by device and inode.
 type Mappings = BTreeMap<String, u64>;
 
-/// This process's [`Sizes::unshared_peak`], each time that it was about to take on shared pages.
-static EARLIER_PEAKS: Mutex<Vec<u64>> = Mutex::new(Vec::new());
+/// What this process has noted of its own memory.
+struct Notes {
+    /// Its [`Sizes::unshared_peak`], each time that it was about to take on shared pages or had lost some.
+    peaks: Vec<u64>,
+    /// Its shared pages when it last looked.
+    shared: u64,
+}
+
+static NOTES: Mutex<Notes> = Mutex::new(Notes { peaks: Vec::new(), shared: 0 });
+
+fn read(file: &str) -> Result<String> {
+    fs::read_to_string(file).with_context(|| format!("cannot read {file}"))
+}
+
+impl Notes {
+    /// The text of the process's status, with a peak that includes no shared page which has gone.
+    fn status(&mut self) -> Result<String> {
+        let status = read("/proc/self/status")?;
+        let Sizes { peak, shared, .. } = Sizes::parse(&status, "")?;
+        let before = std::mem::replace(&mut self.shared, shared);
+        if shared >= before {
+            return Ok(status);
+        }
+        self.peaks.push(peak.saturating_sub(before));
+        // If this is refused, the figure is only too high.
+        fs::write("/proc/self/clear_refs", "5").ok();
+        read("/proc/self/status")
+    }
+}
 
 fn note_peak() {
-    let status = fs::read_to_string("/proc/self/status").ok();
-    let sizes = status.and_then(|status| Sizes::parse(&status, "").ok());
-    let mut peaks = EARLIER_PEAKS.lock().unwrap_or_else(PoisonError::into_inner);
-    peaks.extend(sizes.map(|sizes| sizes.unshared_peak()));
+    let mut notes = NOTES.lock().unwrap_or_else(PoisonError::into_inner);
+    let sizes = notes.status().and_then(|status| Sizes::parse(&status, ""));
+    notes.peaks.extend(sizes.map(|sizes| sizes.unshared_peak()));
 }
 
 /// What the kernel says of a process's memory at one moment.
@@ -50,10 +77,9 @@ impl Sizes {
     /// window.
     pub fn now() -> Result<Self> {
         sheaf_net::before_sharing(note_peak);
-        let read = |file| fs::read_to_string(file).with_context(|| format!("cannot read {file}"));
-        let earlier_peaks = EARLIER_PEAKS.lock().unwrap_or_else(PoisonError::into_inner).clone();
-        let sizes = Self::parse(&read("/proc/self/status")?, &read("/proc/self/maps")?)?;
-        Ok(Self { earlier_peaks, ..sizes })
+        let mut notes = NOTES.lock().unwrap_or_else(PoisonError::into_inner);
+        let sizes = Self::parse(&notes.status()?, &read("/proc/self/maps")?)?;
+        Ok(Self { earlier_peaks: notes.peaks.clone(), ..sizes })
     }
 
     /// These sizes, for a process that had the sizes `before_windows` just before it mapped each

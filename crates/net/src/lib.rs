@@ -35,5 +35,5 @@ pub use link::{Answer, Incoming, KeepAlive, Link, LinkError, Router, Service, se
 pub use mount::Mount;
 pub use peer::Peer;
 pub use pipe::{Address, Bulk, Frame, Listener, MAX_BULK, MAX_HEAD, Pipe, Receiver, Sender};
-pub use shared::{SharedMemory, before_sharing};
+pub use shared::{SharedMemory, after_unsharing, before_sharing};
 pub use watched::Watched;

@@ -32,10 +32,16 @@ static CREATED: Mutex<Vec<Weak<Mapping>>> = Mutex::new(Vec::new());
 
 static BEFORE_SHARING: OnceLock<fn()> = OnceLock::new();
 
-/// Has `hook` called each time before this process takes on shared pages. That is for measuring its
-/// memory: the kernel keeps one peak for private and shared pages together. Only the first hook counts.
+/// Has `hook` called each time before this process takes on shared pages, and [after](after_unsharing) it
+/// may have lost some. That is for measuring its memory:
+/// the kernel keeps one peak for private and shared pages together. Only the first hook counts.
 pub fn before_sharing(hook: fn()) {
     BEFORE_SHARING.get_or_init(|| hook);
+}
+
+/// Says that this process, or another, may just have discarded shared pages that this one had.
+pub fn after_unsharing() {
+    BEFORE_SHARING.get().inspect(|hook| hook());
 }
 
 /// A handle to shared bytes, which stay mapped until the last handle in this process is dropped.
@@ -120,6 +126,7 @@ impl SharedMemory {
     /// Gives its pages back to the kernel, in every process. Nobody may be using its bytes.
     pub(crate) fn discard(&self) {
         self.0.advise(0..self.0.size(), libc::MADV_REMOVE);
+        after_unsharing();
     }
 
     /// Gets new pages for those that were discarded, which is quicker than touching each.

@@ -1,4 +1,5 @@
 /* Plays a storage target that is stuck for good. Every fifth file that gets a large write is on it.
+ * With $STUCK_FIRST, only the first such file of each process is.
  * $STUCK_AT says which call then never returns: the "first" large write, a "later" one, or the "sync". */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -21,7 +22,7 @@ static int is_stuck(int file, int may_add) {
     int at = 0;
     while (at < count && strcmp(paths[at], path)) at++;
     if (at == count && may_add && count < MOST_FILES) paths[count++] = strdup(path);
-    int stuck = at < count && at % 5 == 4;
+    int stuck = at < count && (getenv("STUCK_FIRST") ? at == 0 : at % 5 == 4);
     pthread_mutex_unlock(&lock);
     return stuck;
 }
@@ -31,7 +32,7 @@ static void hang_if(const char *moment) {
 }
 
 ssize_t pwrite64(int file, const void *bytes, size_t length, off_t offset) {
-    if (length >= 1 << 20 && is_stuck(file, 1)) {
+    if (length >= (getenv("STUCK_FIRST") ? 1 << 19 : 1 << 20) && is_stuck(file, 1)) {
         hang_if("first");
         if (offset > 0) hang_if("later");
     }

@@ -267,7 +267,7 @@ impl Aggregator {
     }
 
     pub fn late_file(&self, request: &FindLateFile) -> Option<(ObjectId, Duration)> {
-        self.resources.storage().longest_call(request.attempt, request.epoch)
+        self.resources.late_file(request)
     }
 
     pub async fn probe(self: Arc<Self>, _: Incoming<ProbeAggregator>) -> Activity {

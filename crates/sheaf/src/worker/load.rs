@@ -41,6 +41,7 @@ impl RunningStrand {
                     return Err(other_bytes());
                 }
                 rest.start = hull.end;
+                let window = self.fitted(&*reader, &entry, window);
                 let end = first + extents.bytes();
                 for start in (first..end).step_by(window as usize) {
                     let span = ByteRange::new(start, end.min(start + window));

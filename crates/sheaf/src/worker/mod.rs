@@ -13,19 +13,22 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use sheaf_aggregator::Overlap;
+use sheaf_core::image::{Blob, Entry};
 use sheaf_core::message::aggregator::{AggregatorError, TaskResult};
 use sheaf_core::message::rank::{RunStrand, StrandProgress, StrandWork};
 use sheaf_core::strands::{Room, servers_checksum};
 use sheaf_core::table::Table;
 use sheaf_core::{ByteRange, Cluster, ObjectId};
 use sheaf_net::{ExtraBuffers, Host, Incoming, Router, Service};
-use sheaf_store::{Encoder, Servers, WriteOptions, open_storage};
+use sheaf_store::{Encoder, SegmentReader, Servers, WriteOptions, open_storage};
 
 use crate::Format;
 use crate::loan::Lender;
 
 /// A window that the page cache copies has this part of a stripe. See journal/strands.md.
 const COPIED_WINDOWS_A_STRIPE: u64 = 2;
+/// A window of encoded bytes is halved no further than to this part of a stripe.
+const LEAST_WINDOWS_A_STRIPE: u64 = 8;
 
 pub struct Worker {
     host: Host,
@@ -58,6 +61,17 @@ impl RunningStrand {
             false => (Overlap::AtMost(self.room.windows as usize), most),
         }
     }
+
+    /// The most bytes to read of `entry` at once, in place of a `window`. Decoding needs room of its own.
+    fn fitted(&self, reader: &dyn SegmentReader, entry: &Entry, mut window: u64) -> u64 {
+        let room = self.room.window.next_power_of_two() as usize;
+        let is_encoded = matches!(entry.data, Blob::Encoded(_));
+        let fits = |window| reader.footprint(&entry.data, ByteRange::at(0, window)) <= room;
+        while is_encoded && window > self.cluster.stripe / LEAST_WINDOWS_A_STRIPE && !fits(window) {
+            window /= 2;
+        }
+        window
+    }
 }
 
 impl Worker {
@@ -77,6 +91,8 @@ impl Worker {
     }
 
     async fn on_run_strand(self: Arc<Self>, asked: Incoming<RunStrand>) -> TaskResult {
+        // The leader has given up its slots to make room for this.
+        sheaf_net::after_unsharing();
         // A rank that has several strands may have as many cores.
         let host =
             if asked.request.is_one_of_several { self.host.widened() } else { self.host.clone() };
