@@ -91,10 +91,6 @@ impl Resources {
         own.into_iter().chain(of_ranks).max_by_key(|(_, waited)| *waited)
     }
 
-    pub fn storage(&self) -> &dyn Storage {
-        &*self.storage
-    }
-
     pub fn server_reader(&self, request: &RunTask, others_wait: OthersWait) -> Reader {
         Reader::new(&self.servers, request.avoid.clone()).making_way(others_wait)
     }
