@@ -15,9 +15,10 @@ use sheaf_core::codec::encode;
 use sheaf_core::message::Request;
 use sheaf_core::message::aggregator::{
     AggregatorError, Appoint, Done, FindLateFile, FindMembersLateFile, Introduce, IntroduceMember,
-    NotPassedOn, PassOn, RunTask,
+    NotPassedOn, PassOn, RunTask, Task,
 };
 use sheaf_core::message::job::Node;
+use sheaf_core::message::watch::ProbeAggregator;
 use sheaf_core::scatter::{Groups, straight_peers};
 use sheaf_core::{AggregatorId, NodeId, ObjectId, timeouts};
 use sheaf_net::{Budget, Link, LinkError, Peer};
@@ -40,6 +41,8 @@ pub struct AggregatorPool {
     introducing: Budget,
     /// The groups of the run, if each has a deputy.
     groups: Option<Groups>,
+    /// The run's leaders, if they are not its aggregators.
+    leaders: Option<Box<Leaders>>,
 }
 
 pub struct AggregatorLink {
@@ -52,6 +55,8 @@ pub struct AggregatorLink {
     /// The link on which its leader has been made a deputy.
     appointed_on: Mutex<Option<Link>>,
     has_lost_deputy: AtomicBool,
+    /// Whether it has been slow to answer a probe, and has answered none since.
+    pub is_quiet: AtomicBool,
 }
 
 impl AggregatorLink {
@@ -63,7 +68,35 @@ impl AggregatorLink {
             introduced_on: Mutex::default(),
             appointed_on: Mutex::default(),
             has_lost_deputy: AtomicBool::new(false),
+            is_quiet: AtomicBool::new(false),
         }
+    }
+}
+
+/// Leaders that run no tasks. They must know each other all the same, to keep the pages of a scattered restart.
+struct Leaders {
+    pool: AggregatorPool,
+    /// By node. A leader remembers its introduction for as long as it lives.
+    was_introduced: Vec<AtomicBool>,
+}
+
+impl Leaders {
+    fn new(pool: AggregatorPool) -> Self {
+        let was_introduced = pool.aggregators.iter().map(|_| AtomicBool::new(false)).collect();
+        Self { pool, was_introduced }
+    }
+
+    /// Introduces those that have not been, and can be reached.
+    async fn introduce_rest(&self) {
+        let is_due = |(index, done): &(usize, &AtomicBool)| {
+            !done.load(Relaxed) && !self.pool.aggregators[*index].peer.is_down()
+        };
+        let introduce = async |(index, done): (usize, &AtomicBool)| {
+            done.fetch_or(self.pool.introduce(index).await, Relaxed);
+        };
+        let due: Vec<_> =
+            self.was_introduced.iter().enumerate().filter(is_due).map(introduce).collect();
+        join_all(due).await;
     }
 }
 
@@ -78,8 +111,14 @@ impl AggregatorPool {
         };
         let aggregators = cluster.aggregators.iter().map(link).collect();
         let is_large = nodes.len() > NODES_PER_PEER * straight_peers(cluster).max(1);
-        let groups = (cluster.aggregators_in_job && is_large).then(|| Groups::of(nodes.len()));
-        Self::of(aggregators, Introduce(nodes), groups)
+        let groups = is_large.then(|| Groups::of(nodes.len()));
+        let introduction = Introduce(nodes);
+        if cluster.aggregators_in_job {
+            return Self::of(aggregators, introduction, groups);
+        }
+        let leaders =
+            Leaders::new(Self { groups, ..Self::of_deputy(context, introduction.clone()) });
+        Self { leaders: Some(leaders.into()), ..Self::of(aggregators, introduction, None) }
     }
 
     /// A deputy's links to the aggregators in the nodes of `introduction`.
@@ -96,7 +135,7 @@ impl AggregatorPool {
     ) -> Self {
         let at_once = MAX_INTRODUCTION_BYTES / encode(&introduction).len();
         let introducing = Budget::new(at_once.max(1));
-        Self { aggregators, appointment: Appoint(introduction), introducing, groups }
+        Self { aggregators, appointment: Appoint(introduction), introducing, groups, leaders: None }
     }
 
     /// The nodes of the run.
@@ -115,8 +154,11 @@ impl AggregatorPool {
         own.for_each(|index| drop(self.aggregators[index].peer.link()));
     }
 
-    /// Tells the run's nodes to every aggregator that can be reached.
+    /// Tells the run's nodes to every leader that can be reached.
     pub async fn introduce_all(&self) {
+        if let Some(leaders) = &self.leaders {
+            return leaders.introduce_rest().await;
+        }
         let up =
             (0..self.aggregators.len()).filter(|index| !self.aggregators[*index].peer.is_down());
         join_all(up.map(|index| self.introduce(index))).await;
@@ -144,8 +186,17 @@ impl AggregatorPool {
         links.collect::<FuturesUnordered<_>>().any(|link| std::future::ready(link.is_ok())).await
     }
 
+    /// Whether the aggregator at `index` answers before its link fails.
+    pub async fn answers_probe(&self, index: usize) -> bool {
+        self.aggregators[index].peer.call(&ProbeAggregator).await.is_ok()
+    }
+
     /// Has the aggregator at `index` run a task. Dropping the future withdraws the task.
     pub async fn run_task(&self, index: usize, request: RunTask) -> Result<Done, AggregatorError> {
+        if let (Some(leaders), Task::Scatter(..)) = (&self.leaders, &*request.task) {
+            // A leader that was missed could otherwise keep no page, however often the task is tried.
+            leaders.introduce_rest().await;
+        }
         let aggregator = &self.aggregators[index];
         if let Some(deputy) = self.link_to_deputy(index).await {
             let failure = match deputy.call(&PassOn(NodeId(index as u32), request.clone())).await {

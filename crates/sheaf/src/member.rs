@@ -22,10 +22,10 @@ use sheaf_core::tree::{RankAction, RankEvent, RankProtocol};
 use sheaf_core::{
     AttemptId, Call, MAX_FILE_SIZE, Outcome, Piece, Rank, RunId, SheafError, Status, timeouts,
 };
-use sheaf_net::{Backoff, InjectedBug, JoinHandle, Link, LinkError, Service, Step, ensure_room};
+use sheaf_net::{Backoff, InjectedBug, Link, LinkError, Service, Step, ensure_room};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::leader::Leader;
+use crate::leader::{Leader, RunningLeader};
 use crate::leader_names::LeaderNames;
 use crate::loan::{Lender, copy_overlaps};
 use crate::log::warn_of_short_lease;
@@ -56,9 +56,8 @@ pub struct Member {
     protocol: RankProtocol,
     link: Link,
     lender: Arc<Lender>,
-    worker: Arc<Worker>,
     pages: Arc<Pages>,
-    /// Whether its job has a whole aggregator on each node, whose work and memory its ranks can share.
+    /// Whether its job has its nodes' memory to itself, so that its ranks can share in the leader's work.
     may_work: bool,
     /// Whether the application goes on computing during calls, and so needs its cores.
     pub(crate) is_in_background: bool,
@@ -66,7 +65,7 @@ pub struct Member {
     offered: Option<Cores>,
     last_pieces: Option<LastPieces>,
     /// The node's leader, if it runs in this process.
-    leader: Option<JoinHandle<()>>,
+    leader: Option<RunningLeader>,
 }
 
 impl Member {
@@ -93,14 +92,13 @@ impl Member {
             greet_leader(&context, settings, names, service).await?;
         let Settings { rank, size, .. } = *settings;
         let mut member = Self {
-            may_work: context.cluster.aggregators.is_empty() && settings.memory_group.is_none(),
+            may_work: settings.memory_group.is_none(),
             context,
             rank,
             run,
             protocol: RankProtocol::default(),
             link,
             lender,
-            worker,
             pages,
             is_in_background: false,
             offered: None,
@@ -181,7 +179,6 @@ impl Member {
         let loan = lender.lend(self.next_attempt(), table.clone(), source.clone(), direction);
         let outcome = self.enter(Some(Ok(summary))).await;
         drop(loan);
-        self.worker.end_call();
         if let (Ok(_), Some(memory)) = (&outcome, source.infallible()) {
             copy_overlaps(&table, memory);
         }
@@ -331,9 +328,11 @@ impl Member {
     /// Leaves the job. If other ranks go on to make a call, it fails with [`Status::PeerLost`].
     pub async fn leave(mut self) {
         let leader = self.leader.take();
+        // This may take longer than the rest is given, and the job would end with a checkpoint too many.
+        OptionFuture::from(leader.as_ref().map(|leader| leader.context.finish_expiries())).await;
         let leaving = async {
             self.link.call(&Leave).await.ok();
-            OptionFuture::from(leader).await;
+            OptionFuture::from(leader.map(|leader| leader.task)).await;
         };
         self.context.host.timeout(timeouts::LEAVE, leaving).await;
     }
@@ -351,7 +350,7 @@ async fn greet_leader(
     settings: &Settings,
     mut names: LeaderNames,
     service: Service,
-) -> Result<(Link, Welcome, Option<JoinHandle<()>>), SheafError> {
+) -> Result<(Link, Welcome, Option<RunningLeader>), SheafError> {
     let (host, mut leader) = (&context.host, None);
     let mut backoff = Backoff::up_to(Duration::from_millis(100));
     let mut deadline = host.now() + settings.silence;
@@ -392,7 +391,7 @@ async fn greet_leader(
         }
     };
     // A leader in this process may have taken in other ranks, and have yet to tell them.
-    host.timeout(linger, OptionFuture::from(leader)).await;
+    host.timeout(linger, OptionFuture::from(leader.map(|leader| leader.task))).await;
     Err(error)
 }
 

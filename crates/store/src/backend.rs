@@ -17,6 +17,8 @@ use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
 use sheaf_format::{Stored, encode_index};
 use sheaf_net::{Buffer, ensure_room};
 
+use crate::Untaken;
+
 /// About how many times its encoding a list of arrays takes in memory, if its items are as short as usual.
 pub const LIST_EXPANSION: usize = 8;
 
@@ -35,6 +37,11 @@ pub trait SegmentReader: Send + Sync {
     /// Whether `blob` is read through the page cache, and so by the reader's own core.
     async fn is_copied(&self, _blob: &Blob) -> bool {
         false
+    }
+
+    /// Where `span` of `blob` can be cut into halves that cost no more to read than the whole, if anywhere.
+    fn halfway(&self, _blob: &Blob, _span: ByteRange) -> Option<u64> {
+        None
     }
 
     /// All of an index or a manifest.
@@ -106,6 +113,12 @@ pub trait SegmentWriter: Send + Sync {
         self.put(bytes).await
     }
 
+    /// As [`Self::put_window`], for bytes that it may take from a rank as it has room for them.
+    async fn put_untaken(&self, extents: &Extents, window: &Untaken) -> Result<Blob, SheafError> {
+        let (bytes, _room) = window.take_whole().await?;
+        self.put_window(extents, bytes.freeze()).await
+    }
+
     /// Whether it writes through the page cache, and so with the writer's own core. Only a writer that
     /// has bytes to store may ask, since this may create its file.
     async fn is_copying(&self) -> Result<bool, SheafError> {
@@ -115,6 +128,12 @@ pub trait SegmentWriter: Send + Sync {
     /// Ends the writing, and gives every part that was written to. In a folder their bytes are now
     /// durable. On servers they are not until the coordinator has had them sealed.
     async fn close(&self) -> Result<Vec<Part>, SheafError>;
+
+    /// Has the `parts` that it has written sealed now, if servers are restarting and would lose them before
+    /// the coordinator does so. Gives those that are.
+    async fn seal_if_at_risk(&self, _parts: &[Part]) -> Vec<Part> {
+        Vec::new()
+    }
 
     /// The bytes in a stripe, by which limits on memory are scaled.
     fn stripe(&self) -> u64;

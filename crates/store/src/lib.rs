@@ -18,13 +18,15 @@ mod servers;
 mod storage;
 #[cfg(test)]
 mod testing;
+mod untaken;
 
 pub use backend::{LIST_EXPANSION, SegmentReader, SegmentWriter, encode_list, used_by};
 pub use encode::Encoder;
 pub use folder::{Checkpoints, Folder, JobFile, JobFiles, Refusal, Save, StoredDraft, Voucher};
 pub use folder::{is_incomplete_array_list, read_array_list, write_array_list};
-pub use image::{Image, StoredWindow, fill_window, filling_footprint};
+pub use image::{CachedWindow, Image, StoredWindow};
 pub use refused_reads::RefusedReads;
-pub use servers::{OthersWait, Reader, Remote, Servers, Writer, rebuild_root, rebuild_segment};
+pub use servers::{Originals, OthersWait, Reader, Rebuild, Rebuilt, Remote, Servers, Writer};
 pub use sheaf_core::durable::UnconfirmedParts;
 pub use storage::{Storage, WriteOptions, open_storage};
+pub use untaken::{Untaken, Window, WindowBudget};

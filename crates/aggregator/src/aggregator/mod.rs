@@ -1,25 +1,28 @@
 //! Answering a coordinator: admitting its tasks, running them, and preempting them.
 
+mod rebuild;
+
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use sheaf_core::image::{LostParts, Segment};
 use sheaf_core::message::aggregator::{
     AggregatorError, Done, FindLateFile, Introduce, RunTask, Task,
 };
 use sheaf_core::message::post::Pass;
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
 use sheaf_core::scatter::Groups;
-use sheaf_core::{NodeId, ObjectId, SheafError, Status, Traffic, timeouts};
-use sheaf_net::{Budget, Incoming, Link, Step};
-use sheaf_store::{OthersWait, SegmentReader, SegmentWriter};
+use sheaf_core::{NodeId, ObjectId, SheafError, Status, timeouts};
+use sheaf_net::{Incoming, Link, Step};
+use sheaf_store::OthersWait;
 
+use self::rebuild::{FromRanks, rebuild};
 use crate::local::HomeNode;
 use crate::meter::{ByteCounter, Meter};
 use crate::nodes::Nodes;
+use crate::post::Post;
 use crate::resources::Resources;
 use crate::scatter::Scattering;
 use crate::stall::TaskGuard;
@@ -100,7 +103,10 @@ impl Aggregator {
         Incoming { request, link, .. }: Incoming<RunTask>,
     ) -> Result<Done, AggregatorError> {
         let (nodes, metered) = (self.nodes_of(&link)?, self.meter.begin(&request));
+        let began = self.resources.host.now();
         let done = self.run_task(&request, &nodes, metered.counter()).await;
+        let late_server = self.resources.servers().late_since(began);
+        let done = done.map(|done| Done { late_server, ..done });
         let done = done.map_err(|error| self.explain_lack_of_memory(error));
         self.resources.host.step(Step::TaskDone).await;
         metered.end(done.is_ok());
@@ -153,14 +159,23 @@ impl Aggregator {
                 Task::Load(cell) => load::load(walker(cell).into()).await,
                 Task::Check(cell) => save::check(walker(cell).into()).await,
                 Task::Scatter(cell, pass, pages) => {
-                    self.scattering(request, nodes, *pass, &counter)?.scatter(cell, pages).await
+                    let scattering = self.scattering(&resources, request, nodes, *pass, &counter);
+                    scattering.scatter(cell, pages).await
+                }
+                Task::Inherit(segments) => {
+                    let progress = |bytes| counter.note_progress(bytes);
+                    let unsynced = self.resources.storage().inherit(request, segments, &progress);
+                    Ok(Done { segments: unsynced.await?, ..Done::default() })
                 }
                 Task::Clear(_, pass) => {
-                    self.scattering(request, nodes, *pass, &counter)?.clear(&holders).await
+                    self.scattering(&resources, request, nodes, *pass, &counter)
+                        .clear(&holders)
+                        .await
                 }
-                Task::Rebuild(segment, lost) => {
-                    let room = &resources.memory.windows;
-                    self.rebuild(request, nodes, segment, lost, room, counter).await
+                Task::Rebuild(segment, lost, cell) => {
+                    let ranks = cell.as_ref().map(|cell| FromRanks::new(walker(cell)));
+                    let reader = resources.server_reader(request, self.others_have_tasks(nodes));
+                    rebuild(&resources, request, (segment, lost), &reader, ranks, &counter).await
                 }
             }
         };
@@ -245,45 +260,27 @@ impl Aggregator {
 
     fn scattering(
         &self,
+        resources: &Arc<Resources>,
         request: &RunTask,
         nodes: &Arc<Nodes>,
         pass: Pass,
         counter: &ByteCounter,
-    ) -> Result<Arc<Scattering>, AggregatorError> {
-        let outside = || AggregatorError::Node("only an aggregator in the job can scatter".into());
-        Ok(Arc::new(Scattering {
-            resources: self.resources.clone(),
-            post: self.home.post.clone().ok_or_else(outside)?,
+    ) -> Arc<Scattering> {
+        let outside = || Post::outside(&resources.host, &resources.cluster, nodes.clone());
+        Arc::new(Scattering {
+            resources: resources.clone(),
+            post: self.home.post.clone().unwrap_or_else(outside),
             reader: self.resources.reader(request, self.others_have_tasks(nodes)),
             attempt: request.attempt,
             pass,
             groups: Groups::of(nodes.count()),
             counter: counter.clone(),
             done: Mutex::default(),
-        }))
-    }
-
-    async fn rebuild(
-        &self,
-        request: &RunTask,
-        nodes: &Arc<Nodes>,
-        segment: &Arc<Segment>,
-        lost: &LostParts,
-        room: &Budget,
-        counter: ByteCounter,
-    ) -> Result<Done, AggregatorError> {
-        let reader = self.resources.server_reader(request, self.others_have_tasks(nodes));
-        let writer = self.resources.server_writer(request, 0);
-        let progress = |bytes| counter.note_progress(bytes);
-        let rebuilt =
-            sheaf_store::rebuild_segment(segment, lost, &reader, &writer, room, progress).await?;
-        counter.count(segment.bytes);
-        let traffic = Traffic { exchange: 0, storage: reader.traffic() + writer.traffic() };
-        Ok(Done { segments: vec![rebuilt], bytes: 0, traffic })
+        })
     }
 
     pub fn late_file(&self, request: &FindLateFile) -> Option<(ObjectId, Duration)> {
-        self.resources.storage().longest_call(request.attempt, request.epoch)
+        self.resources.late_file(request)
     }
 
     pub async fn probe(self: Arc<Self>, _: Incoming<ProbeAggregator>) -> Activity {

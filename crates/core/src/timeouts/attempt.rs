@@ -123,3 +123,15 @@ pub fn turn_wait(cluster: &Cluster) -> Duration {
 /// The last server to sync gets at least this much longer than the others, before its stripes are
 /// rebuilt elsewhere. Healthy syncs differ by less.
 pub const LATE_SEAL_GRACE: Duration = Duration::from_millis(200);
+
+/// How often a coordinator probes a separate aggregator that has a task. Two such times without an answer
+/// only start races.
+pub fn aggregator_probe(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 16
+}
+
+/// However much it costs to do without a late server, that begins after this long, or after as long
+/// again as the others took. There is then time to finish within the 60 s of promise 7.
+pub fn longest_hedge_delay(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) * 5
+}

@@ -14,13 +14,24 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_core::hedge::LastResort;
+use sheaf_core::image::Part;
 use sheaf_core::message::Request;
-use sheaf_core::message::server::{Probe, Read};
-use sheaf_core::{Cluster, ServerId, timeouts};
+use sheaf_core::message::server::{PartErrors, Probe, Read, SealOwn, ServerError};
+use sheaf_core::{Boot, Cluster, ServerId, timeouts};
 use sheaf_net::{Bulk, Host, LinkError, Peer};
 
 use super::pace::Pace;
 use super::stalls::Stalls;
+
+/// What came of [`Remote::seal_early`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum EarlySeal {
+    Sealed,
+    /// The server has restarted since it took the part, or is restarting now.
+    Forgotten,
+    /// This is for the coordinator to find out, which avoids a server that keeps failing or is late.
+    Unknown,
+}
 
 /// A storage server that may come and go, and whose disk may hang.
 pub struct Remote {
@@ -33,11 +44,17 @@ pub struct Remote {
     stalls: Arc<Mutex<Stalls>>,
     last_resort: Mutex<LastResort>,
     is_monitored: AtomicBool,
+    /// What it last said of [`Health::only_moves_stripes`](sheaf_core::message::server::Health::only_moves_stripes).
+    only_moves_stripes: AtomicBool,
     pace: Mutex<Pace>,
     /// When the timed probe began that is under way, if one is.
     timed_since: Mutex<Option<Duration>>,
     /// When a request last failed because its connection broke or was refused.
     broken_at: Mutex<Option<Duration>>,
+    /// When that first happened since it last answered.
+    away_since: Mutex<Option<Duration>>,
+    /// The boot that last took a write, and when that was seen to be a new one.
+    boot: Mutex<(Option<Boot>, Option<Duration>)>,
     /// When the first request was sent since it last answered any.
     quiet_since: Mutex<Option<Duration>>,
     this: Weak<Self>,
@@ -61,9 +78,12 @@ impl Remote {
             stalls: stalls.clone(),
             last_resort: Mutex::default(),
             is_monitored: AtomicBool::new(false),
+            only_moves_stripes: AtomicBool::new(false),
             pace: Mutex::default(),
             timed_since: Mutex::default(),
             broken_at: Mutex::default(),
+            away_since: Mutex::default(),
+            boot: Mutex::default(),
             quiet_since: Mutex::default(),
             this: this.clone(),
         })
@@ -106,8 +126,10 @@ impl Remote {
             answer = self.peer.exchange(request, bulk) => {
                 unanswered.0 = None;
                 *self.quiet_since.lock() = None;
-                if matches!(answer, Err(LinkError::Broken(_))) {
-                    self.note_broken();
+                match answer {
+                    Ok(_) => *self.away_since.lock() = None,
+                    Err(LinkError::Broken(_)) => self.note_broken(),
+                    Err(_) => {}
                 }
                 answer.map_err(|error| self.hung_disk().unwrap_or(error))
             }
@@ -161,7 +183,11 @@ impl Remote {
 
     /// Whether it failed to answer last time, or its disk has hung. See [`Peer::is_down`].
     pub fn is_down(&self) -> bool {
-        self.peer.is_down() || self.is_hung()
+        let is_unreached = self.peer.is_down();
+        if !is_unreached {
+            *self.away_since.lock() = None;
+        }
+        is_unreached || self.is_hung()
     }
 
     /// If it seems down only because a connection broke, gives a new one a moment to be made.
@@ -180,6 +206,50 @@ impl Remote {
 
     fn note_broken(&self) {
         *self.broken_at.lock() = Some(self.host.now());
+        self.away_since.lock().get_or_insert(self.host.now());
+    }
+
+    /// Notes that it has taken a write in `boot`.
+    pub(super) fn note_boot(&self, boot: Boot) {
+        let (last, changed_at) = &mut *self.boot.lock();
+        if last.replace(boot).is_some_and(|earlier| earlier != boot) {
+            *changed_at = Some(self.host.now());
+        }
+    }
+
+    pub(super) fn has_restarted_lately(&self) -> bool {
+        let (_, changed_at) = *self.boot.lock();
+        changed_at.is_some_and(|at| self.host.now() < at + timeouts::restart_memory(&self.cluster))
+    }
+
+    /// Has it seal one `part` of a writer's own. A writer cannot do without a late server as the
+    /// coordinator can, so it does not wait for long.
+    pub(super) async fn seal_early(&self, part: Part) -> EarlySeal {
+        let too_late = async {
+            for _ in 0..timeouts::REQUEST_TICKS {
+                self.host.sleep(timeouts::request_tick(&self.cluster)).await;
+                if self.is_quiet(self.host.now()) {
+                    break;
+                }
+            }
+        };
+        let request = SealOwn(part);
+        let answer = tokio::select! {
+            biased;
+            answer = self.call(&request) => answer,
+            () = too_late => return EarlySeal::Unknown,
+        };
+        match answer.map(|PartErrors(mut errors)| errors.pop()) {
+            Ok(None) => EarlySeal::Sealed,
+            Ok(Some((_, ServerError::Missing))) | Err(LinkError::Broken(_)) => EarlySeal::Forgotten,
+            _ => EarlySeal::Unknown,
+        }
+    }
+
+    /// For how long it has broken or refused connections, if that is why it is down.
+    pub(super) fn away_for(&self) -> Option<Duration> {
+        let now = self.host.now();
+        self.has_broken_link().then(|| now - *self.away_since.lock().get_or_insert(now))
     }
 
     /// Whether a request has found its connection broken `since` then. It may be back by now.
@@ -213,8 +283,8 @@ impl Remote {
     /// is asked only as a last resort, and part of that disk may still work. So the request still
     /// gets as long as it would with a silent server.
     ///
-    /// Only a disk that is at work earns a longer deadline than the `usual_ticks`. While it is idle,
-    /// the request is in no queue that could explain the wait.
+    /// Only a seal or a confirmation has a longer deadline than the `usual_ticks`, and only while its disk
+    /// has such work. Otherwise the request is in no queue that could explain the wait.
     async fn give_up(&self, deadline_ticks: u32, usual_ticks: u32) -> LinkError {
         let overdue = |ticks| {
             let waited = timeouts::request_tick(&self.cluster) * ticks;
@@ -231,7 +301,7 @@ impl Remote {
             {
                 return error;
             }
-            idle_ticks += u32::from(self.stall().is_zero());
+            idle_ticks += u32::from(self.stall().is_zero() || self.only_moves_stripes.load(SeqCst));
             if idle_ticks >= usual_ticks {
                 return overdue(ticks);
             }
@@ -338,7 +408,9 @@ impl Remote {
         };
         // If the probe has failed, the server now counts as down.
         *self.quiet_since.lock() = None;
-        Some(health.ok()?.disk_stall)
+        let health = health.ok()?;
+        self.only_moves_stripes.store(health.only_moves_stripes, SeqCst);
+        Some(health.disk_stall)
     }
 
     /// Fails all waiting requests, and frees the stripes that are stuck on their way to the socket.
@@ -364,7 +436,7 @@ impl Drop for MonitorOnDrop<'_> {
 
 #[cfg(test)]
 mod tests {
-    use sheaf_core::message::server::{Health, PartErrors, Seal};
+    use sheaf_core::message::server::{Health, Seal};
     use sheaf_core::testing::cluster;
     use sheaf_net::testing::TestMachine;
     use sheaf_net::{Address, Incoming, Router};
@@ -377,9 +449,13 @@ mod tests {
     /// How long a save that has [`SPENT`] so long waits for a seal that never comes, from a server
     /// whose disk has always been at its current operation for `disk_stall`.
     async fn wait_for_a_seal(disk_stall: Duration) -> Duration {
+        wait_for_a_seal_from(Health { disk_stall, ..Health::default() }).await
+    }
+
+    async fn wait_for_a_seal_from(health: Health) -> Duration {
         let host = Host::new(TestMachine::new(1));
         let cluster = Arc::new(cluster(3, 1));
-        let service = Router::new(Arc::new(Health { disk_stall, ..Health::default() }))
+        let service = Router::new(Arc::new(health))
             .on(async |health, _: Incoming<Probe>| Health::clone(&health))
             .on(|_, _: Incoming<Seal>| std::future::pending::<PartErrors>())
             .build();
@@ -398,6 +474,14 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_long_save_gives_up_within_a_minute_on_an_idle_server_that_never_confirms() {
         let waited = wait_for_a_seal(Duration::ZERO).await;
+        assert!((Duration::from_secs(40)..MINUTE).contains(&waited), "{waited:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_save_gives_up_within_a_minute_on_a_busy_server_that_never_confirms() {
+        let disk_stall = Duration::from_millis(100);
+        let busy = Health { disk_stall, only_moves_stripes: true, ..Health::default() };
+        let waited = wait_for_a_seal_from(busy).await;
         assert!((Duration::from_secs(40)..MINUTE).contains(&waited), "{waited:?}");
     }
 

@@ -4,4 +4,6 @@
 
 mod hedging;
 mod hung_disks;
+mod rebuilding;
 mod rig;
+mod streaming;
