@@ -27,7 +27,11 @@ Older entries use words that the code has since dropped:
 | [aggregators-in-the-job](aggregators-in-the-job.md) | By default each node's leader hosts the aggregator, so a compute node needs no daemon |
 | [inside-a-node](inside-a-node.md) | A rank copies its own bytes, since `process_vm_readv` could touch a buffer after its call |
 | [shared-windows](shared-windows.md) | Ranks copy straight into a window in shared memory, which saves a copy |
-| [strands](strands.md) | Waiting ranks write and read their own bytes, and fill windows for each other |
+| [strands](strands.md) | Waiting ranks write and read their own bytes |
+| [one-pipeline](one-pipeline.md) | One loop for saves, one for restarts, and one plan of memory |
+| [leader-on-all-cores](leader-on-all-cores.md) | Beyond 1,024 strands a leader's threads run on the waiting ranks' cores |
+| [wire](wire.md) | A strand sends a group a stripe at a time, and a reader is woken once a stripe |
+| [compression](compression.md) | A window is encoded in place, while storage is the limit and cores are idle |
 | [many-small-variables](many-small-variables.md) | Short strands, digests of lists and cheaper expiry make a small save four times as fast |
 | [scattering](scattering.md) | A restart on another grid reads each segment once, and scatters it |
 | [deputies](deputies.md) | The root gives its tasks through a deputy for each group of nodes |
@@ -66,11 +70,16 @@ Older entries use words that the code has since dropped:
 | [hung-disks](hung-disks.md) | A server times its own disk, and counts as paused while that hangs |
 | [failed-disks](failed-disks.md) | Each confirmation reads from the disk itself, and a probe tells a failed disk from a bad object |
 | [lost-and-slow-servers](lost-and-slow-servers.md) | A late sync races a rebuild, and a slow disk is given few writes |
-| [rolling-restart](rolling-restart.md) | A restart costs only what that server had not sealed |
+| [rolling-restart](rolling-restart.md) | A restart costs only what that server had not sealed, which the ranks give again |
 | [stuck-targets](stuck-targets.md) | A file whose call is late is given up, and keeps no memory |
 | [late-servers](late-servers.md) | A stripe is hedged sooner when one failure domain alone is awaited |
 | [full-disk](full-disk.md) | Servers and the catalog reserve room, so that a full disk refuses saves and nothing else |
 | [isolating-jobs](isolating-jobs.md) | A job that has stopped gives an aggregator's memory back to those that need it |
+| [sharing-a-disk](sharing-a-disk.md) | Attempts take turns at a disk, so small saves pass a large call |
+| [who-was-late](who-was-late.md) | A report names the rank, server or file that it waited for |
+| [lagging-leader](lagging-leader.md) | An etcd leader that loses packets hands over |
+| [few-verifiers](few-verifiers.md) | A few servers verify a catalog that has restarted |
+| [last-steps](last-steps.md) | A call that commits nothing chooses its safeguard at the last moment |
 | [leader-state-machine](leader-state-machine.md) | The protocol of ranks and leaders is four state machines, and a model runs the two that decide outcomes |
 | [durability-state-machine](durability-state-machine.md) | Making a checkpoint durable is one state machine, which the coordinator and the model both run |
 | [hedging-state-machine](hedging-state-machine.md) | When to fetch or send a stripe elsewhere is decided without I/O, and a model checks every read of a small group |
@@ -86,6 +95,7 @@ Older entries use words that the code has since dropped:
 | [flat-name](flat-name.md) | `DIR/FILE` is replaced only if a link, a mark or its bytes show that it is Sheaf's own |
 | [work-beside-checkpoints](work-beside-checkpoints.md) | A file's turn and saves lie in `FILE.sheaf/.work`, which ends the search for nested stores |
 | [undoubted-checkpoints](undoubted-checkpoints.md) | Only a checkpoint that is not in doubt counts towards `keep` |
+| [late-expiry](late-expiry.md) | A large checkpoint's expiry follows the outcome, and the nodes check what a save inherits |
 | [flat-rights](flat-rights.md) | A flat file takes its rights as it is replaced |
 | [private-messages](private-messages.md) | The message of a failed call is kept from other users |
 | [lustre](lustre.md) | A new file's sync makes names durable, and no error chooses the less safe way |
@@ -100,7 +110,7 @@ Older entries use words that the code has since dropped:
 
 | entry | decision |
 | --- | --- |
-| [arrays](arrays.md) | The list of a checkpoint's arrays is in its record in the catalog |
+| [arrays](arrays.md) | The list of a checkpoint's arrays is stored beside its manifest |
 | [coupled-models](coupled-models.md) | Each rank guesses where the arrays lie, and the root saves only if all have guessed right |
 | [file-names](file-names.md) | One file has one name, and a staged restart is never taken for nothing |
 | [settings](settings.md) | Settings are read in one place, as people type them |
@@ -118,6 +128,7 @@ Older entries use words that the code has since dropped:
 | [job-names](job-names.md) | A job's name is random, and agreed through MPI with no collective call that could hang |
 | [mount](mount.md) | `sheaf mount` reads ahead in blocks, and each open file holds its checkpoint |
 | [local-cluster](local-cluster.md) | `sheaf up` has no supervisor, and keeps all that it knows in the cluster's folder |
+| [installing](installing.md) | The library is linked again for its SONAME, and the wheel has the command |
 
 ## Checking it
 

@@ -408,3 +408,32 @@ The first full sweep of `jobs` after all those changes failed 4 seeds of 23,700.
 | --- | --- | --- | --- |
 | the simulator's fault log | it logs a loss when the simulated operator wipes a server whose stamps have both rotted | in seed 16706 two such disks were wiped under parity 1, after their rot had counted as repaired. `SHEAF_CORRUPT` was the right answer | the log was wrong |
 | `every_promise_holds` | seeds 10909, 18453 and 23162 must fail, as `OPEN_BUGS` | two late calls and one listed hang. They were read, but neither traced to the end nor fixed | **weaker.** Bugs are pinned by seeds again, so the suite still passes partly by its choice of them. Each needs a fix or a scenario |
+
+## The one pipeline, compression and faults
+
+The second reader read the diffs and the code, and put no bug back.
+
+| test | change | verdict of the second reader |
+| --- | --- | --- |
+| `every_promise_holds` | `OPEN_BUGS` is gone, with the bugs of its three seeds | stricter |
+| the simulator's `time_slowed` | it also counts time in which an aggregator was slow and no other was in order | **looser**, and accepted: promise 7 gives such a call no time. The cap of 240 s stays |
+| its `check_expiry` | above 128 files it allows one more checkpoint at the outcome, since expiry follows that | **looser**, and accepted. The check after the faults is unchanged |
+| its `stuck-target` | the bound on what is kept allows for a target that stops between a save and its expiry | never above the old bound |
+| its log of wiped disks, `inherited-rot` and `paused-refusal` | rotted stamps excuse no loss; more cases; no longer expected to fail | stricter |
+| `rolling-restart`, `one-roll` and `long-queues` | no longer expected to fail, and judged on time too. The timed save is of bytes that do not shrink, as before there was compression | not read |
+| the simulator's content | a third of the plans have bytes that shrink, of which only every 32nd shows a misplacement | not read |
+| `a_long_save_gives_up_on_a_busy_server_that_never_confirms_within_a_minute` | it compared a constant, and was expected to fail. Its successor makes the request | accepted, but **narrower**: a server that always has other syncs to do is an open bug |
+| `writes_that_are_slow_behind_reads_get_as_many_places_as_those` | gone with its rule. `a_save_gets_half_of_a_disk_beside_a_much_larger_save_or_restart` asserts the outcome | as strict |
+| `a_crowded_node_stays_within_its_memory` | it failed with 548 MB of 512. Code that ranks first ran in the call was counted for each of 96, so it is now made resident first. The limit is 320 | accepted: promise 6 counts shared code once |
+| `a_job_that_neither_the_catalog_nor_a_server_remembers_is_told_that_it_is_lost` | the servers end before the catalog starts again | the same assertions |
+| `paths/replaced_version_takes_the_room_of_a_save` | the disk shrinks after the close, since a small one keeps no version | as strict. Its twin for a stream no longer reaches its case; `replaced_version_stays_while_the_disk_fills` does |
+| `stored/lost_description_blocks_every_rewrite` | it picks the smallest file, and not a directory | as strict |
+| the limits on arrays and attributes | they follow the raised limits | as strict |
+| `trap.c` | it waits at the new name at which ranks meet | not read |
+| tests of ranks that filled windows | gone with that mechanism | not read |
+| the times in `core/retry/tests.rs` | 32 and 33 s for 40 and 41, since the limit moved | not read |
+| `busy_jobs_starve_a_very_distant_one`, `recovery_of_many_files_fails_on_etcd` | they run alone, with the same limits | accepted. A distant job does wait longer beside slow neighbours |
+| `dead_jobs_save_fills_the_disks_for_its_restart` | it waits until its fault has fired | accepted |
+
+Of 24 rows of [one-checker.md](one-checker.md) that were compared with the deleted reviews, three name the wrong test. `gathering` is closest to `sheaf chaos`,
+`lost_write` to `failed_nonblocking_write_is_committed_by_another`, and `stuck_lock` to `paths/failed_unlock_stalls_the_job`.
