@@ -91,6 +91,10 @@ impl Resources {
         own.into_iter().chain(of_ranks).max_by_key(|(_, waited)| *waited)
     }
 
+    pub fn storage(&self) -> &dyn Storage {
+        &*self.storage
+    }
+
     pub fn servers(&self) -> &Servers {
         &self.servers
     }
