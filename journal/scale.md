@@ -96,3 +96,41 @@ consecutive node numbers, which cost a bit each.
 - Above about 34,000 nodes the tree has a fourth level. A census of cells that lie on all nodes would then
   outgrow a message, and the job be lost, although it may join.
 - Only a whole save of a dense file is simulated: no restart, no layers, and no lost server.
+
+## Refitted, with restarts
+
+The section above is the exchange of version 0.2, and its speeds. **All that follows is projected, except the column that says otherwise**
+([raw](results/scale-projected.txt)). With `--piece-bytes`, `sheaf-scale` makes no pieces: it takes every node to have pieces everywhere, and puts that
+through the `cut`, `gather` and plan of a scattered restart that ship. Those counts are exact for such a job. The seconds are those of the scarcest
+resource. They leave out planning, the commit, the barrier after each round, uneven machines, and a network that slows with many peers.
+
+The speeds were fitted to saves of Cirrus-9 on two-core nodes and one-core servers, so the first four rows are a fit and no test. A server takes 180 MB/s.
+A node writes its own bytes at 270, serves at 200, aggregates at 292, and relays at 450, which is what such a node can send.
+
+| nodes, servers, GB | measured save, s | model |
+| --- | ---: | ---: |
+| 32, 48, 64 | 8.1-10.2 | 8.3 |
+| 32, 96, 64 | 6.9-7.9 | 7.4 |
+| 256, 128, 512 | 22.9-26.1 | 25.0 |
+| 32, 48, 64, with 16 separate aggregators | 23.4-24.0 | 23.7 |
+
+No scattered restart had been timed on real machines. The model has every byte relayed, which is the worst case.
+
+| projected | save, s | another grid, s | aims | rounds | reads of each index | row and group |
+| --- | ---: | ---: | --- | ---: | ---: | ---: |
+| Cirrus-9: 512 such nodes, 400 servers | 63 | 83 | 60; 100 | 2 | 1.1 | 44 |
+| the same, with 256 separate aggregators | 93 | 93 | 120 with faults | 2 | 1.1 | |
+| 100,000 ranks, 49 TB: 6,250 such nodes, 4,900 servers | 66, exchanged | 66, by ranges | | | | |
+| the same ranks on 3,125 nodes | 63 | 167 | | 5 | 1.7 | 110 |
+| 16 TB in pieces of 1 KB, 2,048 nodes | 18 | 16 | 30; 60 | 21 | 3.5 | 89 |
+| 18 TB, 128 nodes | 70 | 176 | 60 | 323 | 9.1 | 21 |
+| 4 TB, 65,536 ranks on 512 nodes | 4.5 | 9.8 | 60 | 23 | 3.8 | 44 |
+
+The last three rows rest on **assumed** speeds: a file system of 1 TB/s, and a node that saves pieces of 1 KB at 2 GB/s and scatters them at 0.8. The only
+measurement behind the second is 4 µs of processor for each piece, at 301 bytes ([there](scattering.md)), on four cores. The model charges them
+for parity in a save, which a folder does not have. Ranks are not modelled, and neither are strands or a stuck target.
+
+- **128 nodes miss their minute.** Each has 141 GB and 141 million pieces. It would have to move 2.4 GB/s, and a round has only one page a node.
+- **6,250 nodes are not gathered** if more than 4,096 interleave. A task that reads by ranges is sent a segment of each in one message, and a segment whose
+  index is inline takes up to 1.3 KB of the 8 MiB. That row is optimistic: each aggregator would pull from thousands of nodes, and 288 nodes that moved
+  19 GB/s with 8 peers each moved 4.5 with 256. The same doubt hangs over separate aggregators. A shorter inline index in wide bands would lift the limit.

@@ -62,6 +62,16 @@ and offers for lists.
 What is still arithmetic: one batch of listings for each page that is being merged (131,072 pieces, about 1 MB), about 40 bytes for each rank
 that has pieces in it, and the head of one waiting request for each link and kind of letter.
 
+24 nodes saved 5.4 GB in pieces of 300 bytes, and 18 read it back with a million pieces each, as a node of Cirrus-9 has. That is two rounds of full pages.
+Two keepers were paused for 10 s meanwhile, and then the same job read again. Promise 6 allows such a node 420 MB. One run each, on a very busy machine:
+
+| | the fullest node's peak, beside its data | bytes read: with the pause; without | processor s a GB, without |
+| --- | ---: | ---: | ---: |
+| before | 233 MB | 1.22; 1.02 | 13.8 |
+| after | 214 MB | 1.25; 1.02 | 13.6 |
+
+So that run did not break the promise before, either. Both peaks include the rank's own list of 16 MB. Nearly all of the time goes by the piece, at 4 µs each.
+
 ## Cells that exceed a page
 
 A call has at most about 16,384 cells. So 16 TB in pieces of 1 KB has a million pieces in each, and silently went by ranges. Such cells are now
@@ -99,7 +109,17 @@ The save on 1,056 nodes took 0.30 s instead of 5.1, and no byte left its node.
 
 The aim was three times the processor time of a restart on the same grid. It is 4.5 to 4.7 times in the first case, and 10 in the second. Across these
 runs the time follows the new connections, at about 2 ms each, and a node has only 2.7 MB to set against them. The restart on the same grid
-is also a job's second call, and dials nothing. No profile was taken. Using one link for both directions, or three legs, would be the next things to try.
+is also a job's second call, and dials nothing.
+
+A profile of a whole all-to-all run on 256 nodes (a save and three restarts, on a busy machine) had no peak: 18% for the first touch of memory, 13% for TLS, 5% for `malloc`,
+32% for the rest of the kernel. A job's first restart on another grid took 47 processor s a GB, and its second, which dials nothing, 22. So the 2 ms
+are not all the handshake's, and they are paid once: about 0.2 s on a node of Cirrus-9, beside a minute. Nothing was changed, and the aim is still missed.
+
+| considered | |
+| --- | --- |
+| one link for both directions | a link stops reading while it waits for memory, so replies would wait behind requests, and two relays could deadlock |
+| taking a certificate that equals our own unchecked | saves two of a handshake's four verifications: an estimated 0.2 ms of the 2 |
+| three legs | half the peers at 768 nodes, but every byte crosses once more, which costs more at any real size |
 
 ## Wrong guesses
 
