@@ -78,6 +78,11 @@ is ignored. The constants are from `lustre_user.h`. **This code has never run.**
   listing, always did, and Sheaf does that [after such a rename](folder-file-system.md). `rm -r` on such a client can fail once for the same reason.
 - **Gluster shows a new link as an empty file**, for a moment. The log took such an entry for damage. It is now waited for, like a missing one.
 
+## Reading a window in one thread
+
+That is done only on tmpfs. At first it was done wherever reads pass through the page cache, which includes a cold Lustre or NFS. There each half stripe
+waited for the one before: in the simulator one rank's load of 12,288 stripes took 31 s. The same goes for the small windows in which a rank reads its strand. What a warm cache of such a file system loses by this was not measured.
+
 ## Not solved
 
 While several jobs took turns on one folder on CephFS, some small `flat` saves waited about 4 s in opening their image, just after it had been

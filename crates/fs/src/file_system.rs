@@ -58,6 +58,10 @@ pub trait OpenFile: Send + Sync {
     fn bypasses_cache(&self) -> bool {
         false
     }
+    /// Whether it is kept in this machine's memory, so that no read of it waits.
+    fn is_in_memory(&self) -> bool {
+        false
+    }
     /// An offset from `from` on, up to which there are only holes. It may be past the file's end.
     async fn skip_holes(&self, from: u64) -> io::Result<u64> {
         Ok(from)

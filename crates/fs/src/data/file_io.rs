@@ -16,7 +16,7 @@ use std::sync::Weak;
 
 use bytes::Bytes;
 use nix::errno::Errno;
-use nix::sys::statfs::{EXT4_SUPER_MAGIC, FsType, XFS_SUPER_MAGIC};
+use nix::sys::statfs::{EXT4_SUPER_MAGIC, FsType, TMPFS_MAGIC, XFS_SUPER_MAGIC};
 use nix::sys::uio::pwritev;
 use rustix::fs::{OFlags, StatxFlags};
 use sheaf_core::ByteRange;
@@ -50,6 +50,7 @@ pub struct FileIo {
     direct: Option<File>,
     /// The size of the smallest hole that must stay one.
     block: u64,
+    is_in_memory: bool,
     read_back: ReadBack,
 }
 
@@ -111,7 +112,8 @@ impl FileIo {
         let (parent, _) = dir.parent_of(path)?;
         let read_back = ReadBack::new(cache.is_lustre(&parent))?;
         let reads_back = mode != OpenMode::Read && read_back.is_needed();
-        let prefers_direct = PREFER_DIRECT.contains(&cache.type_of(&parent)?);
+        let file_system = cache.type_of(&parent)?;
+        let prefers_direct = PREFER_DIRECT.contains(&file_system);
         let access = match mode {
             OpenMode::Read => OFlags::RDONLY,
             _ if reads_back => OFlags::RDWR,
@@ -140,11 +142,15 @@ impl FileIo {
         };
         let direct = prefers_direct.then(open_direct).flatten();
         let block = found.blksize().clamp(1, LARGEST_BLOCK);
-        Ok(Self { cached, direct, block, read_back })
+        Ok(Self { cached, direct, block, is_in_memory: file_system == TMPFS_MAGIC, read_back })
     }
 
     pub fn bypasses_cache(&self) -> bool {
         self.direct.is_some()
+    }
+
+    pub fn is_in_memory(&self) -> bool {
+        self.is_in_memory
     }
 
     /// The descriptor for the start of a transfer of `bytes` at `offset`, and how many it takes.

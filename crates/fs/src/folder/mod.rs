@@ -279,6 +279,10 @@ impl OpenFile for OsFile {
         self.file.lock().as_deref().is_some_and(FileIo::bypasses_cache)
     }
 
+    fn is_in_memory(&self) -> bool {
+        self.file.lock().as_deref().is_some_and(FileIo::is_in_memory)
+    }
+
     async fn skip_holes(&self, from: u64) -> io::Result<u64> {
         Ok(self.with(move |file| file.skip_holes(from)).await)
     }

@@ -204,7 +204,8 @@ impl SegmentReader for FolderReader {
     async fn is_copied(&self, blob: &Blob) -> bool {
         let Blob::File(FileSpan { object, .. }) = *blob.stored() else { return false };
         let file = self.file_of(object, &object_path(&self.dir, object)).await;
-        file.is_ok_and(|file| !file.bypasses_cache())
+        // Any other cache may be cold, and small reads one at a time would each wait for a server.
+        file.is_ok_and(|file| file.is_in_memory())
     }
 
     async fn read_whole(&self, blob: &Blob) -> Result<Vec<u8>, SheafError> {

@@ -1,6 +1,7 @@
-//! Reading a window out of the page cache, where a read costs a core's time and no waiting.
+//! Reading a window out of a file system in memory, where a read costs a core's time and no waiting.
 //!
 //! The reads are small and follow each other, so that one thread can do them all within its core's cache.
+//! Anywhere else, each would wait its turn for a server or a disk.
 
 use std::sync::Arc;
 
@@ -27,8 +28,7 @@ pub struct CachedWindow {
 }
 
 impl Image {
-    /// The window of the `wanted` bytes, if they are many, pass through the page cache, and are in few
-    /// enough entries.
+    /// The window of the `wanted` bytes, if they are many, are in memory, and are in few enough entries.
     pub async fn cached_window(
         &self,
         wanted: &Extents,

@@ -861,6 +861,11 @@ impl Drop for Descriptor {
 
 #[async_trait]
 impl OpenFile for Handle {
+    fn is_in_memory(&self) -> bool {
+        // Only a local file system has that call.
+        *self.0.client.world.folder.has_exchange.lock()
+    }
+
     async fn write(&self, places: Extents, bytes: Bytes) -> io::Result<()> {
         self.0.client.reach(self.0.inode).await;
         let file = self.0.clone();
