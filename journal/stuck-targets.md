@@ -74,5 +74,4 @@ The aim was at most 3 s more. Eight of the 58 saves missed it, five of them by l
 - A save with too few tasks to compare waits 10 s, and a second for each 20 MiB.
 - A partial save reads what it inherits, and so waits for a target that holds any of that.
 - A task begins again from its first file. One that has dozens may meet the target every time: 13 of 100 seeds hung, where each of 12 ranks had 512 stripes.
-- A node whose strands are all stuck is freed only after 10 s.
 - Only shims have played the target. A file system that makes an unlink wait for a stuck write would hold up the commit.
