@@ -1,20 +1,17 @@
 //! Writing to servers: bytes become stripes with parity.
 //!
 //! Every stripe is placed by itself, written once from its start, and never touched again.
-//! [`GroupWrite`] decides when a stripe is written to a second server.
+//! [`Placing`] sees to it that a stripe that is late or refused goes to another server.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::future::{OptionFuture, try_join_all};
-use futures::stream::FuturesUnordered;
+use futures::future::try_join_all;
 use parking_lot::Mutex;
-use sheaf_core::hedge::{GroupWrite, WriteAction};
+use sheaf_core::extents::Extents;
 use sheaf_core::image::{Blob, Group, Part, Stripe};
 use sheaf_core::message::server::{ServerError, Write};
 use sheaf_core::placement::Ticket;
@@ -24,8 +21,9 @@ use sheaf_net::Bulk;
 
 use super::Servers;
 use super::parity::{ChecksummedStripe, Shape};
+use super::placing::Placing;
 use super::remote::EarlySeal;
-use crate::SegmentWriter;
+use crate::{SegmentWriter, Untaken};
 
 /// Marks a part whose server restarted between two writes. No server has this boot, so none will
 /// seal the part.
@@ -125,7 +123,7 @@ impl Writer {
             {
                 return Err(self.too_few_servers());
             }
-            let chunks = bytes.chunks(width * cluster.stripe as usize).take(self.groups_at_once);
+            let chunks = bytes.chunks(self.group_bytes(width)).take(self.groups_at_once);
             let puts = Vec::from_iter(chunks.map(|it| self.put_group(bytes.slice_ref(it), width)));
             for group in try_join_all(puts).await? {
                 // Those after a group that has failed are written again, since it may become narrower.
@@ -186,21 +184,26 @@ impl Writer {
         0
     }
 
-    /// Stores one group, unless too few servers take its stripes. Little data gets fewer stripes
-    /// rather than tiny ones.
-    async fn put_group(&self, data: Bytes, width: usize) -> Result<Option<Group>, SheafError> {
+    /// The most data in a group of this `width`.
+    pub(super) fn group_bytes(&self, width: usize) -> usize {
+        width * self.servers.cluster.stripe as usize
+    }
+
+    /// The shape of a group of so many `bytes`. Little data gets fewer stripes rather than tiny ones.
+    pub(super) fn shape_of(&self, bytes: usize, width: usize) -> Shape {
         let stripe = self.servers.cluster.stripe as usize;
-        let width = width.min(data.len().div_ceil(stripe / 16));
+        let width = width.min(bytes.div_ceil(stripe / 16));
         let page = if width > 1 { (stripe / 256).max(2) } else { 2 };
-        let length = data.len().div_ceil(width).next_multiple_of(page);
-        let stripes: Vec<_> = data.chunks(length).map(|chunk| data.slice_ref(chunk)).collect();
-        let shape = Shape { width: stripes.len(), parity: self.parity.into(), length };
+        let length = bytes.div_ceil(width).next_multiple_of(page);
+        Shape { width: bytes.div_ceil(length), parity: self.parity.into(), length }
+    }
+
+    /// Stores one group, unless too few servers take its stripes.
+    async fn put_group(&self, data: Bytes, width: usize) -> Result<Option<Group>, SheafError> {
+        let shape = self.shape_of(data.len(), width);
+        let stripes = data.chunks(shape.length).map(|chunk| data.slice_ref(chunk)).collect();
         let placed = self.place(&shape.complete(stripes)?, Vec::new()).await?;
-        Ok(placed.map(|stripes| Group {
-            length: data.len() as u32,
-            stripe_length: length as u32,
-            stripes,
-        }))
+        Ok(placed.map(|stripes| shape.group(data.len(), stripes)))
     }
 
     /// Writes `stripes`, each to a failure domain of its own that none of `beside` is in.
@@ -210,51 +213,9 @@ impl Writer {
         stripes: &[ChecksummedStripe],
         beside: Vec<ServerId>,
     ) -> Result<Option<Vec<Stripe>>, SheafError> {
-        let Servers { host, cluster, .. } = &*self.servers;
-        let lone_limit = timeouts::lone_stripe_hedge(cluster);
-        let began = host.now();
-        let mut group = GroupWrite::new(stripes.len(), beside, lone_limit, began);
-        let mut awaited = Vec::new();
-        let mut pending = FuturesUnordered::new();
-        loop {
-            match group.next_action(|count, used| self.choose(count, used))? {
-                WriteAction::Send(writes) => {
-                    awaited.extend(&writes);
-                    for (index, server) in writes {
-                        let write = self.write(server, stripes[index].clone());
-                        pending.push(async move { (index, write.await) });
-                    }
-                }
-                WriteAction::Wait(hedge_at) => {
-                    // Beside fewer than two others, a stripe is too often the only one by chance.
-                    awaited.retain(|(index, _)| stripes.len() > 2 && group.awaits(*index));
-                    let timer = hedge_at.map(|at| self.until_late(&awaited, began, at));
-                    tokio::select! {
-                        biased;
-                        Some((index, stored)) = pending.next() => group.finished(index, stored?, host.now())?,
-                        Some(()) = OptionFuture::from(timer) => group.hedge(host.now()),
-                    }
-                }
-                WriteAction::Done(stored) => return Ok(Some(stored)),
-                WriteAction::TooFewServers => return Ok(None),
-            }
-        }
-    }
-
-    /// Ends at `hedge_at`, or once the placement finds all the `awaited` stripes of a group late. Behind
-    /// long queues that is much sooner.
-    async fn until_late(&self, awaited: &[(usize, ServerId)], began: Duration, hedge_at: Duration) {
-        const LOOKS: u32 = 4;
-        let Servers { host, placement, .. } = &*self.servers;
-        loop {
-            let now = host.now();
-            let is_late = |(_, server): &(_, _)| placement.lock().is_late(*server, began, now);
-            if now >= hedge_at || (!awaited.is_empty() && awaited.iter().all(is_late)) {
-                return;
-            }
-            let pause = timeouts::sole_straggler_hedge(now - began) / LOOKS;
-            host.sleep(pause.min(hedge_at - now)).await;
-        }
+        let mut placing = Placing::new(self, stripes.len(), beside);
+        placing.stripes = stripes.iter().map(|stripe| Some((stripe.clone(), None))).collect();
+        placing.run().await
     }
 
     /// Up to `count` servers that can take a stripe, in failure domains that none of `beside` is in.
@@ -281,7 +242,7 @@ impl Writer {
     }
 
     /// Writes one stripe. Gives `None` if it has to go to another server.
-    fn write(
+    pub(super) fn write(
         &self,
         server: ServerId,
         ChecksummedStripe { bytes, checksum }: ChecksummedStripe,
@@ -365,6 +326,14 @@ impl SegmentWriter for Writer {
 
     async fn put(&self, bytes: Bytes) -> Result<Blob, SheafError> {
         self.put_groups(bytes).await.map(Blob::Groups)
+    }
+
+    async fn put_untaken(&self, _: &Extents, window: &Untaken) -> Result<Blob, SheafError> {
+        if let Some(group) = self.stream_group(window).await? {
+            return Ok(Blob::Groups(vec![group]));
+        }
+        let (bytes, _room) = window.take_whole().await?;
+        self.put(bytes.freeze()).await
     }
 
     async fn close(&self) -> Result<Vec<Part>, SheafError> {
