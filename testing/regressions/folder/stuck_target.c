@@ -1,5 +1,5 @@
 /* Plays a storage target that is stuck for good. Every fifth file that gets a large write is on it.
- * With $STUCK_FIRST, only the first such file of each process is.
+ * With $STUCK_FIRST, only the first such file of each rank below that number is.
  * $STUCK_AT says which call then never returns: the "first" large write, a "later" one, or the "sync". */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -10,6 +10,10 @@
 #include <unistd.h>
 
 enum { MOST_FILES = 4096, LONGEST_PATH = 512 };
+
+static int is_among_first(void) {
+    return atoi(getenv("SHEAF_RANK")) < atoi(getenv("STUCK_FIRST"));
+}
 
 static int is_stuck(int file, int may_add) {
     static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
@@ -22,7 +26,7 @@ static int is_stuck(int file, int may_add) {
     int at = 0;
     while (at < count && strcmp(paths[at], path)) at++;
     if (at == count && may_add && count < MOST_FILES) paths[count++] = strdup(path);
-    int stuck = at < count && (getenv("STUCK_FIRST") ? at == 0 : at % 5 == 4);
+    int stuck = at < count && (getenv("STUCK_FIRST") ? at == 0 && is_among_first() : at % 5 == 4);
     pthread_mutex_unlock(&lock);
     return stuck;
 }
