@@ -11,7 +11,7 @@ build: [results/arrays.txt](results/arrays.txt).
 | --- | --- |
 | a second file | two commits, and a crash between them |
 | a header in the image | an export would describe itself. But `sheaf ls` would need aggregators, a plain write could overwrite it, and ranks would still need a way to agree on it |
-| **the checkpoint's record in the catalog** | chosen |
+| **the checkpoint's record in the catalog** | chosen, [at first](#the-list-left-the-catalog) |
 
 This was decided by argument; only the last was built. The list is a part of the call's `Intent`, which
 the tree already compares, so a disagreement is found as any other is, and is told as the first array
@@ -64,3 +64,27 @@ the order is stored, and must match. Fortran can ask for C's order by name.
 Under MPICH 4.0.2 and Open MPI 4.1.4 the heat solver runs with `SHEAF_CLUSTER` alone, also as two jobs
 at once, which must not be taken for one. Slurm's variables have been tested only by setting them by
 hand.
+
+## The list left the catalog
+
+The record's room was divided by the number of checkpoints kept, so keeping 50 refused 560 variables. A read also copied the list into its run's record, which is how
+idle jobs once filled the catalog. The limits are now 65,536 arrays and 16 MiB of attributes. These places were reasoned about, and the last was built.
+
+| place | |
+| --- | --- |
+| a field of the manifest | repair would carry it for nothing. But maintenance and every restart would read 16 MiB that they do not need |
+| a segment of its own | repair would rebuild it like any other. But it is one more file and sync in a small save, and no rank could save it again |
+| in a folder, the description as before | a save reads several descriptions, and `ls` holds all of them |
+| **a second blob in the manifest's object** | no further file or sync. A repair reads it beside the manifest, and counts it in its batch |
+
+A partial save reads its base's list, in order to compare layouts. A digest in the record would spare that, at the price of a hash that is part of the format.
+
+**Through the tree.** A message has at most 8 MiB, and a leader encodes an outcome once for each rank. So a summary or a list of over 256 KiB is only announced, and
+its receiver fetches it in pages (`sheaf/paging.rs`). A leader fetches one child's at a time. Pages as collective calls would have needed no new message, and 80 calls for a long list.
+
+**One status for all.** The list is no longer in the recorded outcome, so a rank that learns the outcome from the catalog lacks it. That rank refuses the next call, and so
+finding a checkpoint that has arrays ends with a call that does nothing else. At first `load` left that call out, since its read serves as well. But then a Python rank, which finds and
+reads in two steps, made one call more than a C rank of the same job. A test that plays both caught it. So every restart of arrays has one more short call.
+
+**Wrong guesses.** A folder takes 8 MiB of zeros in a manifest for a hole, and an attribute can be just that. An error that quoted two attributes whole was too long to record. And the
+arrays' metadata was a sorted vector, into which 65,536 unsorted names would have moved 77 GB.

@@ -122,6 +122,8 @@ pub enum Scenario {
     Regrid,
     /// The same in a folder.
     FolderRegrid,
+    /// As `Regrid`, with separate aggregators.
+    SeparateRegrid,
     /// A server is lost or crawls in the middle of a large save, which must not take much longer.
     LostServer,
     /// As `LostServer`, where every disk has a long queue.
@@ -150,6 +152,8 @@ pub enum Scenario {
     StuckTarget,
     /// As `StuckTarget`, where each task writes dozens of files.
     StuckLongTasks,
+    /// A large job leaves while the expiry after its last save is under way.
+    LateExpiry,
     /// Two jobs save over one checkpoint in a folder, and one is paused when it gets the turn.
     Rivals,
     /// Jobs open a file several times at once, as MPI-IO does, and are killed, on servers.
@@ -299,6 +303,7 @@ pub fn simulate(
         | Scenario::FailingTwice
         | Scenario::StuckTarget
         | Scenario::StuckLongTasks
+        | Scenario::LateExpiry
         | Scenario::PurgedClose
         | Scenario::PurgedSave
         | Scenario::PurgedBase => cluster = folder::draw_cluster(&rng, Format::Segments),
@@ -354,6 +359,7 @@ pub fn simulate(
             | Scenario::StalledJobs
             | Scenario::ShortStall
             | Scenario::TwoLacks
+            | Scenario::SeparateRegrid
     );
     if seed % 3 == 2 && !needs_aggregators {
         cluster.aggregators.clear();
@@ -361,7 +367,8 @@ pub fn simulate(
     let world = World::new(rng, Arc::new(cluster), bug);
     let has_large_shares = matches!(scenario, Scenario::Strands | Scenario::FolderStrands);
     world.has_large_shares.store(has_large_shares, Relaxed);
-    let has_many_nodes = matches!(scenario, Scenario::Regrid | Scenario::FolderRegrid);
+    let has_many_nodes =
+        matches!(scenario, Scenario::Regrid | Scenario::FolderRegrid | Scenario::SeparateRegrid);
     world.has_many_nodes.store(has_many_nodes, Relaxed);
     let logger = |level| {
         let logger = tracing_subscriber::fmt().with_max_level(level).with_target(false);

@@ -120,6 +120,9 @@ pub enum Task {
     Scatter(Cell, Pass, Pages),
     /// Have the ranks of a cell's nodes fill all their pieces with zeros.
     Clear(Cell, Pass),
+    /// In a folder, link segments that a save inherits into its directory, read them and sync them. The result
+    /// has those that must be copied.
+    Inherit(Vec<Arc<Segment>>),
 }
 
 impl Task {
@@ -133,6 +136,7 @@ impl Task {
         match self {
             Self::Save(cell) | Self::Load(cell) | Self::Check(cell) => Some(cell),
             Self::Scatter(cell, ..) | Self::Clear(cell, _) => Some(cell),
+            Self::Inherit(_) => None,
             Self::Rebuild(.., cell) => cell.as_ref(),
         }
     }
@@ -159,6 +163,8 @@ pub struct Done {
     pub segments: Vec<Arc<Segment>>,
     /// The parts that it has had sealed itself. No other is durable yet.
     pub sealed: Vec<Part>,
+    /// A server for which alone its aggregator has had to wait meanwhile.
+    pub late_server: Option<ServerId>,
     /// Bytes taken from or given to ranks.
     pub bytes: u64,
     /// What crossed the network.
