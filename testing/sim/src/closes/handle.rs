@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -46,7 +46,9 @@ impl Handle {
         round.world.launch(format!("open@{site}"), site, |host| {
             let has_doubt = round.record.has_doubt(round.world.now());
             let began = round.world.now();
-            let program = Program { round: round.clone(), host, role, began, has_doubt };
+            let has_committed = AtomicBool::new(false);
+            let program =
+                Program { round: round.clone(), host, role, began, has_doubt, has_committed };
             async move {
                 program.host.sleep(delay).await;
                 let due = program.due();
@@ -79,6 +81,8 @@ struct Program {
     began: Duration,
     /// Whether a dead job's close may land while the file is open.
     has_doubt: bool,
+    /// Whether its close has succeeded. Any later error is a checkpoint's, and not a draft's.
+    has_committed: AtomicBool,
 }
 
 /// The writes that an open or a sync must see, because they came before it.
@@ -163,6 +167,12 @@ impl Program {
     fn may_have_failed(&self) -> bool {
         let has_lost_a_write = self.round.has_lost_a_write.load(Relaxed);
         !self.round.is_calm || self.may_conflict() || has_lost_a_write || self.lacks_servers()
+    }
+
+    /// Whether servers may have lost writes of the round that no close has yet made durable.
+    fn may_have_lost_draft(&self) -> bool {
+        !self.has_committed.load(Relaxed)
+            && self.round.world.fault_log.may_have_lost_draft(self.round.began)
     }
 
     /// Whether promise 7 allows a refusal. Even one server is too many to lose for a small cluster
@@ -259,6 +269,7 @@ impl Program {
         let in_close = InClose(&self.round);
         let result = draft.commit_and_leave(0).await;
         std::mem::forget(in_close);
+        self.has_committed.store(result.is_ok(), Relaxed);
         tracing::info!("the close of {slots:?} returns {result:?}");
         world.count(format!("close {:?}", result.as_ref().map_err(|error| error.status)));
         record.end_close(*job, result.is_ok().then_some(slots));
@@ -314,6 +325,7 @@ impl Program {
             Status::Corrupt if !is_calm && world.folder.has_lost_power() => {
                 error.message.contains("/drafts/")
             }
+            Status::Corrupt if self.may_have_lost_draft() => true,
             status if !is_calm && self.has_excuse(status) => true,
             _ => is_stale_sync(error) && self.round.has_lost_a_write.load(Relaxed),
         };

@@ -61,6 +61,20 @@ impl FaultLog {
         later.any(|(_, start)| self.any(|fault| stopped_it(fault, start)))
     }
 
+    /// Whether a draft that was begun `since` then may have lost more than parity covers. Only a close writes again
+    /// what a server had not sealed when it restarted, so until then a restart is one of the losses.
+    pub fn may_have_lost_draft(&self, since: Duration) -> bool {
+        let mut domains = self.domains(|fault| fault.is_loss() && fault.has_effect_at(since));
+        // Restarts alone must fail no call, however many there are.
+        if domains.is_empty() {
+            return false;
+        }
+        let starts = self.starts.lock().starts.clone();
+        let restarted = starts.into_iter().filter(|(_, at)| *at > since);
+        domains.extend(restarted.filter_map(|(site, _)| self.domain(site)));
+        domains.len() > self.cluster.parity.into()
+    }
+
     /// Whether, at some moment `since` then, the catalog was not verified and could not safely be.
     pub(super) fn awaits_absent_server(&self, since: Duration) -> bool {
         let quorums = Quorums::new(&self.cluster, self.cluster.parity);
@@ -110,5 +124,35 @@ impl FaultLog {
     /// Whether `site` is unusable at `moment`. Cuts from compute nodes do not count.
     pub(super) fn is_out(&self, site: Site, moment: Duration) -> bool {
         self.any(|fault: &LoggedFault| fault.site == site && fault.is_out_at(moment, None))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::fault_log::Effect;
+    use crate::times::SECOND;
+    use crate::world::plain_cluster;
+
+    /// Under a parity of one, and for a draft that was begun after two seconds.
+    fn may_have_lost_draft(lost: &[u16], restarts: &[(u16, u32)]) -> bool {
+        let log = FaultLog::new(Arc::new(plain_cluster(8, 2, 1, 64)));
+        for id in lost {
+            log.add(Site::Server(ServerId(*id)), Effect::Lost, 3 * SECOND, SECOND);
+        }
+        for (id, seconds) in restarts {
+            log.note_start(Site::Server(ServerId(*id)), *seconds * SECOND);
+        }
+        log.may_have_lost_draft(2 * SECOND)
+    }
+
+    #[test]
+    fn only_a_loss_beside_another_servers_restart_under_the_draft_excuses_it() {
+        assert!(may_have_lost_draft(&[0], &[(1, 3)]));
+        assert!(!may_have_lost_draft(&[0], &[(0, 4)]));
+        assert!(!may_have_lost_draft(&[0], &[(1, 1)]));
+        assert!(!may_have_lost_draft(&[], &[(1, 3), (2, 3), (3, 3)]));
     }
 }
