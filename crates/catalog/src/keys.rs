@@ -76,6 +76,10 @@ impl Key<File> {
     pub fn all_files() -> Selector {
         Selector::Prefix(FILES.into())
     }
+
+    pub fn all_drafts() -> Selector {
+        Selector::Prefix(format!("{FILES}{}", FileName::DRAFTS))
+    }
 }
 
 impl Key<Head> {

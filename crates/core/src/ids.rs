@@ -78,9 +78,6 @@ impl fmt::Display for ObjectId {
     }
 }
 
-/// How the name of a draft begins.
-const DRAFTS: &str = "../drafts/";
-
 /// The name of a checkpoint file. It is only ever a key in the catalog, never a path.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
@@ -89,6 +86,8 @@ pub struct FileName(String);
 impl FileName {
     /// The longest name, in bytes.
     pub const MAX_LENGTH: usize = 1024;
+    /// How the name of a draft begins.
+    pub const DRAFTS: &str = "../drafts/";
 
     /// Accepts any text that is safe to print and could not be taken for a way out of a folder.
     pub fn new(name: &str) -> Result<Self, SheafError> {
@@ -109,12 +108,12 @@ impl FileName {
 
     /// The name of the draft that `owner` keeps. [`Self::new`] refuses it, so no application can.
     pub fn of_draft(owner: RunId) -> Self {
-        Self(format!("{DRAFTS}{owner}"))
+        Self(format!("{}{owner}", Self::DRAFTS))
     }
 
     /// The run that keeps this file, if it is a draft.
     pub fn draft_owner(&self) -> Option<RunId> {
-        self.0.strip_prefix(DRAFTS)?.parse().ok().map(RunId)
+        self.0.strip_prefix(Self::DRAFTS)?.parse().ok().map(RunId)
     }
 
     /// The name as text.

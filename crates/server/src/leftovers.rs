@@ -4,13 +4,16 @@
 //! probably intact, and a reader that knows a stripe's checksum can tell. So a save can copy them, and
 //! does not run out of parity however many servers restart under it.
 //!
-//! A leftover goes once its writer is fenced or its attempt is over, or when the disk is full.
+//! A leftover goes once its writer is fenced or its attempt is over, or when the disk is full. What a rank
+//! has added to a draft stays as long as any draft names it: a close copies it only for its own checkpoint,
+//! and the job's other opens go on with the draft.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 
+use sheaf_core::durable::FIRST_RANK_EPOCH;
 use sheaf_core::message::server::ServerError;
 use sheaf_core::{Boot, ObjectId, timeouts};
 
@@ -54,7 +57,7 @@ pub fn collect(disk: &dyn Disk, boot: Boot) -> io::Result<Leftovers> {
 }
 
 impl Server {
-    /// Removes each leftover once no save can want it.
+    /// Removes each leftover once no save or draft can want it.
     pub(crate) async fn expire_leftovers(self: &Arc<Self>) -> Infallible {
         while !self.leftovers.lock().is_empty() {
             let mut unwanted = Vec::new();
@@ -66,10 +69,29 @@ impl Server {
                     Err(_) => break,
                 }
             }
+            let is_any_in_draft = self.spare_those_in_drafts(&mut unwanted).await;
             self.remove_leftovers(unwanted).await;
-            self.host.sleep(timeouts::leftover_check(&self.cluster)).await;
+            let pause = match is_any_in_draft {
+                true => timeouts::leftover_check_for_drafts(&self.cluster),
+                false => timeouts::leftover_check(&self.cluster),
+            };
+            self.host.sleep(pause).await;
         }
         std::future::pending().await
+    }
+
+    /// Takes out of `objects` those that a draft may name, and says whether there were any. Their attempts
+    /// must be known to be over, or one could add them to a draft after this look.
+    async fn spare_those_in_drafts(&self, objects: &mut Vec<ObjectId>) -> bool {
+        let is_by_rank = |object: &ObjectId| object.epoch >= FIRST_RANK_EPOCH;
+        if !objects.iter().any(is_by_rank) {
+            return false;
+        }
+        let named = self.copy.ledger.attempts_in_drafts().await.ok();
+        let may_be_named = |attempt| named.as_ref().is_none_or(|named| named.contains(&attempt));
+        let count = objects.len();
+        objects.retain(|object| !is_by_rank(object) || !may_be_named(object.attempt));
+        objects.len() < count
     }
 
     pub(crate) fn objects_left_over(&self) -> Vec<ObjectId> {

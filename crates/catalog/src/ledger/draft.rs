@@ -136,6 +136,13 @@ impl Ledger {
         .await
     }
 
+    /// The attempts whose objects any draft names.
+    pub async fn attempts_in_drafts(&self) -> Result<BTreeSet<AttemptId>, CatalogError> {
+        let drafts = self.read_if_current(&[Key::all_drafts()]).await?.files_without_arrays()?;
+        let revisions = drafts.into_values().flat_map(|draft| draft.checkpoints);
+        Ok(revisions.flat_map(|revision| revision.root.attempts).collect())
+    }
+
     /// Notes that `owner` has reached a `stage`.
     pub async fn note_stage(
         &self,

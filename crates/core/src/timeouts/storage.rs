@@ -81,6 +81,11 @@ pub fn leftover_check(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 4
 }
 
+/// The same, while a draft needs some of that. A file may be open for hours, and each look reads all drafts.
+pub fn leftover_check_for_drafts(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) * 8
+}
+
 /// How long a writer with too few servers waits for those that are down to be dialled again. One
 /// may seem down only because it has restarted since its link was made.
 pub fn too_few_servers(cluster: &Cluster) -> Duration {
