@@ -3,10 +3,12 @@
 
 mod pace;
 mod parity;
+mod placing;
 mod reader;
 mod rebuild;
 mod remote;
 mod stalls;
+mod streaming;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};

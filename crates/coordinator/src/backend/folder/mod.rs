@@ -3,6 +3,7 @@
 
 mod closing;
 mod drafts;
+mod inheriting;
 mod opening;
 mod readers;
 mod revising;
@@ -403,6 +404,10 @@ impl Backend for InFolder {
             self.folder.empty_all_trash().await?;
         }
         Ok(())
+    }
+
+    async fn finish_expiries(&self) {
+        self.folder.finish_expiries().await;
     }
 
     async fn finish_reclaiming(&self) {
