@@ -59,3 +59,25 @@ would refuse or misread each of these, so after 0.3 is released each needs a new
   to 80 times their size.
 - That copying each nested list was harmless. It copied a manifest twice, for a peak of 19.9 MB. The layers now
   share one copy.
+
+## The second version
+
+One change brought [lists of arrays at the root](arrays.md#the-list-left-the-catalog) and [tables of blocks](compression.md).
+
+**A value gets the earliest version that reads it rightly.** Always writing 2 would have been simpler. But every commit writes old checkpoints' records again, and a lab that mixes
+versions would have lost plain checkpoints for no reason. The root says whether its manifest has a table, because a record of version 1 would let an earlier program count a checkpoint
+that it cannot read towards `keep`, and in the end delete it.
+
+The build of ca33f09e was run on what this version had stored. In a folder it refused the checkpoint, saved three more above it, and let none expire. On servers `ls`, `import`, `rm`,
+`purge` and `recover` all said to upgrade. Twenty seconds of its maintenance and a lost catalog changed no object, and this version then read everything.
+
+**The table is part of the blob**, and not a third field of the entry. So `put_window`, `footprint` and everything that moves or rebuilds stripes kept their shapes.
+
+**Index maps** will need no further version. The map is an array of integers like any other, in the same checkpoint, so it is inherited, repaired, compressed and copied with no new code.
+If ranks only use it to find their cells, nothing else is stored. If an array is to lie in the map's order, its item in `V` names the map, in a new tag, and takes a new code for its element type.
+A reader that does not know the code refuses that list, and no other. It still repairs the checkpoint, since repair copies a list without decoding it. An entry whose extents are a shared map's would
+leave its own empty, which every reader refuses in the same way.
+
+**Pins** on servers are a field of the checkpoint in `F`, and a record that has one must say version 2, so that no reader of version 1 lets it expire. That holds only if pins come before version 2 is released.
+Afterwards they must be written so that a reader who does not know them does no harm. In a folder a description never changes, so there a pin is a file in `FILE.sheaf/N/`.
+5,000 pinned checkpoints take about 1.5 of a record's 2 MiB, now that no list is in it. Keeping a save quick beside them needs records of their own, under a new key.

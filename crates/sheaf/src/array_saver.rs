@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use parking_lot::Mutex;
 use sheaf_core::arrays::{Arrangement, Contents, Declaration, Inventory, Metadata, Rows, Survey};
 use sheaf_core::digest::Digest;
-use sheaf_core::{Checkpoint, Outcome, Rank, Report, SheafError};
+use sheaf_core::{Checkpoint, Outcome, Rank, Report, SheafError, Status};
 
 use crate::blocks::{RankBlocks, call_with_rows, ensure_room_for_blocks};
 use crate::fills::Fills;
@@ -193,12 +193,15 @@ impl Save<'_> {
         if report.saved_by.is_some() {
             return Ok(Reply::Saved(Box::new(report)));
         }
-        match report.inventory {
-            Some(job) => Ok(Reply::CallAgain(job)),
-            // The other ranks are about to make the next call, and learn of the error there.
-            None => {
-                Err(self.member.refuse(lists_lacking()).await.err().unwrap_or_else(lists_lacking))
-            }
+        if let Some(job) = report.inventory {
+            return Ok(Reply::CallAgain(job));
         }
+        // The other ranks are about to make the next call, and learn of the error there.
+        let mut error =
+            self.member.refuse(lists_lacking()).await.err().unwrap_or_else(lists_lacking);
+        if error.status == Status::PeerLost {
+            error.message.insert_str(0, "a node was lost while the ranks compared their arrays: ");
+        }
+        Err(error)
     }
 }

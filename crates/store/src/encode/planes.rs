@@ -35,8 +35,8 @@ const NOISY_PAIRS: u32 = 80;
 /// What matters more in compressing. Each is one of zstd's levels.
 #[derive(Debug, Clone, Copy)]
 pub enum Aim {
-    /// Only repeats are found. That takes about half the time to encode and decode, and 8% more room.
-    Speed = -2,
+    /// Only repeats are found. That takes about half the time to encode and decode, and 9% more room.
+    Speed = -4,
     /// What is left of a plane then gets a Huffman code.
     Size = 1,
 }
