@@ -1,31 +1,23 @@
 #!/usr/bin/python3
 """Promise 17: a storage server takes at most 512 MB, however much it stores.
-Files with 100 kB of attributes fill the catalog's 64 MiB. They are saved again with 130 kB, which is taken up to 80 MiB.
-Then the servers restart, and the catalog is lost and recovered twice. The control is the peak before the recoveries."""
-import sys
-from pathlib import Path
+The catalog has grown to 80 MiB. The servers restart, and the catalog is lost and recovered twice. The control is the peak before the recoveries."""
+import signal
+import time
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
-from kit import *
+from full_catalog import FullCluster
+from kit import require, send, verdict
 
-program = client(Path(__file__).with_name("grown_files.c"))
 peaks = {}
 
 
-def save(count, last, size):
-    done = attempt(program, 0, count, last, size, timeout=300, SHEAF_JOB=f"j{last}", SHEAF_RANK="0", SHEAF_SIZE="1", **cluster.env)
-    require(done.returncode in (OK, NO_SPACE), f"the saves failed: {done.stderr[-200:]}")
-    return int(done.stdout)
-
-
 def measure(step):
+    cluster.require_full()
     time.sleep(6)
-    peaks[step] = max(process["peak_memory"] or 0 for process in cluster.status()["processes"] if process["role"] == "server") // 10**6
+    peaks[step] = cluster.peak_of_servers()
 
 
-with Cluster(4, 1) as cluster:
-    save(save(500, 2, 100_000), 4, 130_000)
-    measure("saves")
+with FullCluster() as cluster:
+    measure("start")
     for server in cluster.role("server"):
         send(server["pid"], signal.SIGKILL)
     time.sleep(1)

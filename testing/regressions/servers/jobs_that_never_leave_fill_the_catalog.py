@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Promises 7 and 8: what was saved can be found again, whatever other jobs do.
-Job after job reads a file's large attributes and ends without leaving, so its record stays, with those attributes in it.
-That goes on until the records would pass 256 MiB. Refusing the jobs is a right answer. The cluster is then stopped and started."""
+Job after job gets a long error and ends without leaving, so its record stays, with that error in it.
+Jobs must be refused before the records pass 256 MiB. The cluster is then stopped and started."""
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -19,12 +19,12 @@ with Cluster(2, 1) as cluster:
     require(alone("saver", saver, 0, 2, 1, 130_000) == OK, "the saves failed")
     with ThreadPoolExecutor(AT_ONCE) as pool:
         for jobs in range(0, JOBS, AT_ONCE):
-            if status := max(pool.map(lambda job: alone(f"reader-{job}", reader, "member-0"), range(jobs, jobs + AT_ONCE))):
+            if status := max(pool.map(lambda job: alone(f"reader-{job}", reader, 130_000), range(jobs, jobs + AT_ONCE))):
                 break
-    require(jobs > 100, f"job {jobs} ended with {status}")
+    require(jobs > 100 and status in (OK, NO_SPACE), f"job {jobs} ended with {status}")
     cluster.sheaf("down", cluster.dir)
     cluster.up()
     commands = (["verify", "member-0"], ["rm", "member-1"], ["recover"], ["ls"])
     results = {words[0]: cluster.sheaf(*words) for words in commands}
     failures = {name: done.stderr.strip()[:90] for name, done in results.items() if done.returncode}
-    verdict(status in (OK, NO_SPACE) and not failures, f"job {jobs} got {NAMES[status]}. After a restart these fail: {failures}")
+    verdict(status == NO_SPACE and not failures, f"job {jobs} got {NAMES[status]}. After a restart these fail: {failures}")

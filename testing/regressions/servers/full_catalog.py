@@ -1,0 +1,42 @@
+"""A cluster whose catalog is full. Attributes no longer go there, so it is one that an earlier version has filled: see make_full_catalog."""
+import re
+import socket
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
+from kit import NO_SPACE, Cluster, attempt, client, require, run
+
+HERE = Path(__file__).resolve().parent
+
+
+class FullCluster(Cluster):
+    """It has some 330 files, from member-0 on, and about 80 MiB of records. The script misses unless a new file is refused for that."""
+
+    def __init__(self):
+        super().__init__(3, 1)
+        self.dir.mkdir()
+        run("tar", "--no-same-owner", "-xf", HERE / "full_catalog.tar.xz", "-C", self.dir)
+        file = self.dir / "cluster.toml"
+        with ExitStack() as taken:
+            def free_address(_):
+                listener = taken.enter_context(socket.create_server(("127.0.0.1", 0)))
+                return f"127.0.0.1:{listener.getsockname()[1]}"
+
+            file.write_text(re.sub(r"127\.0\.0\.1:\d+", free_address, file.read_text()))
+
+    def save(self, first, count, last):
+        """Saves checkpoints `last - 1` and `last` of so many files, until one is refused."""
+        alone = {"SHEAF_JOB": f"from-{first}-to-{last}", "SHEAF_RANK": "0", "SHEAF_SIZE": "1"}
+        return attempt(client(HERE / "grown_files.c"), first, count, last, 130_000, timeout=300, **self.env | alone)
+
+    def require_full(self):
+        refused = self.save(1000, 1, 2)
+        require(refused.returncode == NO_SPACE and "catalog" in refused.stderr, f"the catalog is not full: {refused.stderr[-200:]}")
+
+    def peak_of_servers(self):
+        """In MB."""
+        peaks = [process["peak_memory"] for process in self.status()["processes"] if process["role"] == "server"]
+        require(all(peaks), "a server did not answer")
+        return max(peaks) // 10**6
