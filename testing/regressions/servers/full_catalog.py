@@ -1,4 +1,4 @@
-"""A cluster whose catalog is full. Attributes no longer go there, so it is one that an earlier version has filled: see make_full_catalog."""
+"""A cluster whose catalog is full. Attributes no longer go there, so an earlier version has filled it: see make_full_catalog."""
 import re
 import socket
 import sys

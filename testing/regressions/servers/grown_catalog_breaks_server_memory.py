@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Promise 17: a storage server takes at most 512 MB, however much it stores.
-The catalog has grown to 80 MiB. The servers restart, and the catalog is lost and recovered twice. The control is the peak before the recoveries."""
+The catalog has grown to 80 MiB. The servers restart, and the catalog is lost and recovered twice.
+The control is the peak before the recoveries."""
 import signal
 import time
 
