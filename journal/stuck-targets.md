@@ -75,3 +75,9 @@ The aim was at most 3 s more. Eight of the 58 saves missed it, five of them by l
 - A partial save reads what it inherits, and so waits for a target that holds any of that.
 - A task begins again from its first file. One that has dozens may meet the target every time: 13 of 100 seeds hung, where each of 12 ranks had 512 stripes.
 - Only shims have played the target. A file system that makes an unlink wait for a stuck write would hold up the commit.
+
+## A look that is given up is no sign of being in touch
+
+A leader whose neighbour is quiet reads the run's `lost` file, to learn whether its own node is cut off. Doing without that file made the read
+end well on a node that was cut off, which then blamed its parent (seed 3681 of `flat`). A hint that is given up is now followed by a look at
+its name, which needs only the metadata server. An error in its place would have made a stuck target look like a cut.

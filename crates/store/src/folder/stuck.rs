@@ -131,11 +131,16 @@ impl Folder {
     }
 
     /// As [`Self::read`], for a file on which only room or time rests. One that is stuck counts as absent.
+    ///
+    /// Success always means that the file system has answered, if only about the name. A node that is cut
+    /// off would otherwise think itself in touch, and blame its neighbours for their silence.
     pub(super) async fn read_hint(&self, path: String) -> Result<Option<Vec<u8>>, SheafError> {
-        let folder = self.clone();
-        let subject = path.clone();
-        let read = async move { folder.read(&path).await };
-        self.unless_stuck(subject, timeouts::FOLDER_LATE_CALL, read).await.unwrap_or(Ok(None))
+        let (folder, own_path) = (self.clone(), path.clone());
+        let read = async move { folder.read(&own_path).await };
+        match self.unless_stuck(path.clone(), timeouts::FOLDER_LATE_CALL, read).await {
+            Some(found) => found,
+            None => self.exists(&path).await.map(|_| None),
+        }
     }
 
     /// Ends once no old file has answered for `patience`.
