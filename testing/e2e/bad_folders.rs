@@ -202,7 +202,8 @@ fn over_a_quota_that_only_a_sync_reports() {
     in_both_formats(|format| {
         let mut setup = Setup::used(format);
         for seconds in [0, 3] {
-            setup.refusing(&format!("QUOTA_AT_SYNC={seconds}"));
+            // Compressed, these bytes would make no large file, and so would fit in the quota.
+            setup.refusing(&format!("QUOTA_AT_SYNC={seconds} SHEAF_COMPRESS=off"));
             mentions(&setup.run(3), &["from 1, save 6:", "quota"]);
         }
         setup.wrapper.clear();
