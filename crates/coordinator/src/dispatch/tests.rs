@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use sheaf_core::image::Manifest;
 use sheaf_core::message::aggregator::{Cell, Introduce};
+use sheaf_core::message::watch::{Activity, ProbeAggregator};
 use sheaf_core::plan::{CellStats, NodeSet};
 use sheaf_core::records::Purpose;
 use sheaf_core::testing::cluster;
@@ -76,6 +77,8 @@ async fn dispatch_to(
     for config in cluster.aggregators.iter().take(alive) {
         let listener = host.listen(&Address::Network(config.address.clone())).unwrap();
         let router = Router::new(aggregators.clone()).on(async |_, _: Incoming<Introduce>| ());
+        // Only a task hangs. An aggregator that answered no probe would be raced much sooner.
+        let router = router.on(async |_, _: Incoming<ProbeAggregator>| Activity::default());
         let (service, host) = (router.on(Aggregators::run_task).build(), host.clone());
         tokio::spawn(async move { sheaf_net::serve(&host, listener, service, SILENCE).await });
     }
