@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Promise 7: once too few servers are left, the error comes within 60 s. A save of 4 KiB has the servers read what it inherits,
-which takes one of them over a minute, as 30 GB would at 300 MB/s. After 3 s the other two servers die."""
+which takes two of them over a minute, as 30 GB would at 300 MB/s. The save could do without one. After 3 s one of those two dies, and the third."""
 import signal
 import sys
 import time
@@ -19,6 +19,7 @@ with cluster, Job(cluster, patience=200) as job:
     job.call("load", layout([[(0, 4096)], [], [], []], SIZE))
     job.call("fill", 2)
     cluster.fault(1, "slow-reads")
+    cluster.fault(2, "slow-reads")
     job.start("write", "f", 2)
     time.sleep(3)
     for server in cluster.role("server")[::2]:
