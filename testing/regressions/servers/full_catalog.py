@@ -2,13 +2,26 @@
 import re
 import socket
 import sys
-from contextlib import ExitStack
+from contextlib import suppress
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
 from kit import NO_SPACE, Cluster, attempt, client, require, run
 
 HERE = Path(__file__).resolve().parent
+
+CLAIMS = []
+
+
+def claim_port():
+    """A port that no outgoing connection is given, and that no other script takes while this one's server is down."""
+    for port in range(61_000, 65_536):
+        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            claim = socket.socket(socket.AF_UNIX)
+            claim.bind(f"\0sheaf-full-catalog-{port}")
+            CLAIMS.append(claim)
+            return port
+    require(False, "no port is free")
 
 
 class FullCluster(Cluster):
@@ -19,12 +32,7 @@ class FullCluster(Cluster):
         self.dir.mkdir()
         run("tar", "--no-same-owner", "-xf", HERE / "full_catalog.tar.xz", "-C", self.dir)
         file = self.dir / "cluster.toml"
-        with ExitStack() as taken:
-            def free_address(_):
-                listener = taken.enter_context(socket.create_server(("127.0.0.1", 0)))
-                return f"127.0.0.1:{listener.getsockname()[1]}"
-
-            file.write_text(re.sub(r"127\.0\.0\.1:\d+", free_address, file.read_text()))
+        file.write_text(re.sub(r"127\.0\.0\.1:\d+", lambda _: f"127.0.0.1:{claim_port()}", file.read_text()))
 
     def save(self, first, count, last):
         """Saves checkpoints `last - 1` and `last` of so many files, until one is refused."""
