@@ -4,8 +4,8 @@
 //!
 //! # Invariants
 //!
-//! 1. No server is sent two stripes of a group, or one stripe twice. The caller chooses servers, and
-//!    extends this rule to failure domains.
+//! 1. No server is sent one stripe twice, or two stripes that the group may come to name. The caller
+//!    chooses servers, and extends this rule to failure domains.
 //! 2. The write never waits for nothing: each stripe that is not stored has a request outstanding.
 //! 3. Every request is answered at most once.
 
@@ -39,8 +39,12 @@ pub struct GroupWrite {
     /// For each stripe, how many writes of it are outstanding.
     outstanding: Vec<u32>,
     to_send: Vec<usize>,
-    /// The servers that have, or have been sent, a stripe of the group.
+    /// The servers that have a stripe of the group, or have been sent one that is not stored yet.
     used: Vec<ServerId>,
+    /// For each stripe that is not stored yet, the servers that it has been sent to.
+    sent_to: Vec<Vec<ServerId>>,
+    /// The stripes for which no server was left. They are sent as soon as one is free.
+    unplaced: Vec<usize>,
 }
 
 impl GroupWrite {
@@ -55,6 +59,8 @@ impl GroupWrite {
             outstanding: vec![0; count],
             to_send: (0..count).collect(),
             used,
+            sent_to: vec![Vec::new(); count],
+            unplaced: Vec::new(),
         }
     }
 
@@ -72,11 +78,13 @@ impl GroupWrite {
         }
         if !self.to_send.is_empty() {
             let servers = choose(self.to_send.len(), &self.used);
+            self.unplaced.extend(self.to_send.iter().skip(servers.len()));
             let writes: Vec<_> = self.to_send.drain(..).zip(servers).collect();
             self.hedge_at = self.next_hedge.take().filter(|_| !writes.is_empty()).or(self.hedge_at);
             for (stripe, server) in &writes {
                 invariant!(!self.used.contains(server), "a server has one stripe of a group");
                 self.used.push(*server);
+                self.sent_to[*stripe].push(*server);
                 self.outstanding[*stripe] += 1;
             }
             if !self.is_stranded() {
@@ -105,8 +113,9 @@ impl GroupWrite {
         invariant!(is_outstanding, "a write ends once, after it was sent");
         self.outstanding[index] -= 1;
         self.stored[index] = self.stored[index].or(stored);
-        if self.stored[index].is_none() {
-            self.to_send.push(index);
+        match self.stored[index] {
+            Some(stripe) => self.free_losers(index, stripe.server),
+            None => self.to_send.push(index),
         }
         if self.stored.iter().flatten().count() == self.stored.len().div_ceil(2) {
             self.hedge_at = Some(now + timeouts::straggler_hedge(now.saturating_sub(self.began)));
@@ -114,10 +123,25 @@ impl GroupWrite {
         Ok(())
     }
 
+    /// Lets the servers that lost the race for the stripe at `index` take another. Otherwise one hedge of
+    /// many stripes would use up all spare servers, and leave the one stripe that needs it without any.
+    fn free_losers(&mut self, index: usize, winner: ServerId) {
+        let mut losers = std::mem::take(&mut self.sent_to[index]);
+        losers.retain(|server| *server != winner);
+        self.unplaced.retain(|other| *other != index);
+        if !losers.is_empty() {
+            self.used.retain(|server| !losers.contains(server));
+            self.to_send.append(&mut self.unplaced);
+            self.to_send.sort_unstable();
+            self.to_send.dedup();
+        }
+    }
+
     /// The time has come at which the stripes that are not yet stored are late. The next server
     /// may be late too, so they are sent once more after as long again, while there are servers.
     pub fn hedge(&mut self, now: Duration) {
         self.to_send = self.unstored().collect();
+        self.unplaced.clear();
         self.hedge_at = None;
         self.next_hedge = Some(now + timeouts::straggler_hedge(now.saturating_sub(self.began) / 2));
     }
@@ -185,6 +209,22 @@ mod tests {
         assert_eq!(next(&mut write, 3), Send(vec![(0, ServerId(2))]));
         write.hedge(4 * SECOND);
         assert_eq!([next(&mut write, 3), next(&mut write, 3)], [Send(vec![]), Wait(None)]);
+    }
+
+    #[test]
+    fn a_server_that_has_lost_a_race_takes_the_stripe_for_which_none_was_left() {
+        let mut write = write(4);
+        next(&mut write, 5);
+        write.finished(0, Some(on(0)), SECOND).unwrap();
+        write.finished(1, Some(on(1)), SECOND).unwrap();
+        write.hedge(3 * SECOND);
+        assert_eq!(next(&mut write, 5), Send(vec![(2, ServerId(4))]));
+        write.finished(2, Some(on(2)), 4 * SECOND).unwrap();
+        assert_eq!(next(&mut write, 5), Send(vec![(3, ServerId(4))]));
+        // Its copy of the other stripe does not count, or it would have two.
+        write.finished(2, Some(on(4)), 4 * SECOND).unwrap();
+        write.finished(3, Some(on(4)), 4 * SECOND).unwrap();
+        assert_eq!(next(&mut write, 5), Done([0, 1, 2, 4].map(on).into()));
     }
 
     #[test]
