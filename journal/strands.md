@@ -41,7 +41,8 @@ that later partial saves free a strand's segment only once they have compacted a
 leader's own strand add to its idle buffers. `sheaf bench`, which adds up each process's peak, then found 395 MB against a limit of 393 in an unoptimised build. All three were changed.
 
 **At 8,192 ranks** there would be as many files, twice today's, and a reader by ranges would open 8,192 indexes in each task. So a save has at most 1,024 strands, and
-32 for each server, whose links take it about 16 MB. A larger job still saves through its leaders. Its storage is more often the limit, but on a large Lustre it is not.
+4 for each server. That was 32 at first, by the memory of their links. But on real machines, 20 strands for each saturated server sent 31% of all
+stripes twice, and a save took 91 s against 54 without strands. A larger job still saves through its leaders. Its storage is more often the limit, but on a large Lustre it is not.
 
 **In the background** a rank offers no core, and only copies as before. That leaves the leader's core with the whole save. A model in lockstep may well lose less if
 every core gives a sixteenth. That was not measured.

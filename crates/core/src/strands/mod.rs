@@ -37,8 +37,9 @@ const GROUPS_FOR_SHORT_STRANDS: u64 = 4;
 const STRIPE_TO_LEAST_PIECE: u64 = 1024;
 /// The most strands in a save. A reader on another grid opens an index for each.
 const MAX_STRANDS: u64 = 1024;
-/// And the most for each server. A strand has links to about 18, and a server must have memory for them all.
-const MAX_STRANDS_A_SERVER: u64 = 32;
+/// And the most for each server. With more, the servers are the limit and not the cores. Each strand judges
+/// lateness alone, so 20 for each saturated server sent a third of all stripes twice. See journal/strands.md.
+const MAX_STRANDS_A_SERVER: u64 = 4;
 /// A node with fewer strands still has this many windows on their way, as its aggregator would.
 const LEAST_WINDOWS: u64 = 8;
 /// The most windows that one strand has on their way.

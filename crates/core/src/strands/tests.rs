@@ -101,7 +101,7 @@ fn a_save_is_in_strands_only_if_they_have_most_bytes_and_are_not_too_many() {
             &[(NodeId(0), holding)].into(),
         )
     };
-    assert!(suits(320, 50) && !suits(321, 50) && !suits(320, 49));
+    assert!(suits(40, 50) && !suits(41, 50) && !suits(40, 49));
 }
 
 #[test]
