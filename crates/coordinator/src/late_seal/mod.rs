@@ -75,7 +75,7 @@ impl Attempt<'_> {
     ) -> Result<UnconfirmedParts, Overtaken> {
         let (context, parity) = (self.context, self.policy.parity);
         let began = context.host.now();
-        let cost = self.hedge_cost(round, question);
+        let cost = self.hedge_cost(round, question, parts);
         let ask = |parts| -> BoxFuture<'_, _> { Box::pin(ask(parts)) };
         let holds_on = &AtomicBool::new(false);
         let asking = Asking { context, parity, question, ask: &ask, holds_on };
@@ -124,12 +124,13 @@ impl Attempt<'_> {
         result.map_err(|rebuilt| Overtaken { late, rebuilt })
     }
 
-    fn hedge_cost(&self, round: &Round, question: Question) -> HedgeCost {
-        let is_seal = question == Question::Seal;
+    fn hedge_cost(&self, round: &Round, question: Question, parts: &[&Part]) -> HedgeCost {
+        let are_all_new = parts.iter().all(|part| part.object.attempt == self.id);
+        let is_from_ranks = are_all_new && !round.saves.is_empty();
         HedgeCost {
             transfer_time: self.report.phases.transfer,
-            is_from_ranks: is_seal && !round.saves.is_empty(),
-            grace: match is_seal {
+            is_from_ranks,
+            grace: match is_from_ranks || question == Question::Seal {
                 true => timeouts::LATE_SEAL_GRACE,
                 // What a save inherits may be far more than it has written.
                 false => timeouts::lone_stripe_hedge(&self.context.cluster),
