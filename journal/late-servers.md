@@ -55,7 +55,20 @@ The rebuild, which read 16 stripes for each that was lost, was about 1 s of what
 | mend during the transfer | The disks are the limit then too, and the mending afterwards takes about 0.15 s |
 | have every writer avoid a server that one has found late | Behind long queues all stripes are placed before any writer knows |
 
-TABLE
+Seconds added in `long-queues`, to a save of 3.0 s. Before is 24 seeds, and after is 48, before the two last changes below. The changes were not measured apart, except that
+mending from the ranks alone gave 0.4 to 0.8 for a restart, and 0.8 to 1.3 for nearly all the others.
+
+| fault | before | after | to the next save, by a new job: before | after, at worst |
+| --- | --- | --- | --- | ---: |
+| restart | 0.9 to 1.2 | 0.4 to 0.9 | 0.2 to 0.4 | 0.6 |
+| loss of power | 1.2 to 1.9 | 0.5 to 0.8 | 0.3 to 0.6 | 1.5 |
+| cut | 1.2 to 1.6 | 0.5 to 0.8 | 0.2 to 0.5 | 0.7 |
+| disk four times slower | 0.9 to 2.3 | 0.4 to 1.0 | 0.2 to 1.7 | 0.8 |
+
+- The 1.5 was one stripe that waited 4 s for a silent server, because an earlier hedge of many stripes had used up all spare servers. A server that loses one stripe's race may now take another.
+- One next save in 96 then still took 1.03 s more, since its confirmation queued on the slow disk. A confirmation of only new parts is now raced as soon as a seal is.
+
+Real processes were not timed, since no quiet machine was to be had. `bench/yardsticks/crowd/fault_cost.py` and `rolling_restart.py` do that.
 
 ## What is left
 

@@ -76,6 +76,8 @@ pub struct FaultLog {
     all: Mutex<Vec<LoggedFault>>,
     /// How long a call may have to wait for other jobs' work. In most scenarios that is zero.
     queue: Mutex<Duration>,
+    /// Whether a roll of restarts is under way that has been round all servers, and goes on.
+    is_roll_endless: Mutex<bool>,
     /// When each node last asked the folder for a change that commits something.
     commits_asked: Mutex<BTreeMap<Site, Duration>>,
     starts: Mutex<restarts::Starts>,
@@ -111,6 +113,7 @@ impl FaultLog {
             cluster,
             all: Mutex::default(),
             queue: Mutex::default(),
+            is_roll_endless: Mutex::default(),
             commits_asked: Mutex::default(),
             starts: Mutex::default(),
             failed_disks: Mutex::default(),
@@ -120,6 +123,11 @@ impl FaultLog {
 
     pub fn add_queue(&self, work: Duration) {
         *self.queue.lock() += work;
+    }
+
+    /// Says whether a roll is past its first lap. That gives calls more time, and excuses no error.
+    pub fn set_roll_endless(&self, is_endless: bool) {
+        *self.is_roll_endless.lock() = is_endless;
     }
 
     pub fn add(&self, site: Site, effect: Effect, from: Duration, length: Duration) {

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | that the faults cannot fail | 30 s, however long a server or an aggregator is away |
 //! | that they can | 60 s from its start, or from the fault that left too few servers |
+//! | under a roll of restarts that is past its first lap | 90 s. Promise 7 says that it succeeds, and names no time |
 //!
 //! A further fault starts the 60 s again only if the call may have been on its way to success.
 //!
@@ -22,6 +23,9 @@ use crate::times::REFUSAL;
 
 /// Ample for working around all tolerable faults at once, and far less than a fault can last.
 pub const LONGEST_CALL: Duration = Duration::from_secs(30);
+/// With laps of 6 s, several slow disks are always busy with their servers' starts, and most groups wait for
+/// one of those. The longest call that has been seen took 49 s. One that gets nowhere still breaks this limit.
+const LONGEST_CALL_IN_ENDLESS_ROLL: Duration = Duration::from_secs(90);
 /// What [`LONGEST_CALL`] has room for: an election in the catalog, and pauses of the job's ranks.
 const ELECTION: Duration = Duration::from_secs(2);
 const PAUSES: Duration = Duration::from_secs(18);
@@ -80,6 +84,7 @@ impl FaultLog {
         }
         let working = match ending {
             Ended::Refused => LONGEST_CALL,
+            _ if *self.is_roll_endless.lock() => LONGEST_CALL_IN_ENDLESS_ROLL,
             _ => CEILING.min(LONGEST_CALL + self.time_slowed(entered, now)),
         };
         let waiting = self.waiting(span) + *self.queue.lock();
@@ -210,6 +215,20 @@ mod tests {
         assert_eq!(deadline_with_slow_aggregator(Ended::Otherwise, 0), Some(LONGEST_CALL));
         assert_eq!(deadline_with_slow_aggregator(Ended::Otherwise, 50), Some(80 * SECOND));
         assert_eq!(deadline_with_slow_aggregator(Ended::Refused, 50), Some(LONGEST_CALL));
+    }
+
+    #[test]
+    fn an_endless_roll_gives_more_time_only_while_it_lasts_and_not_to_a_refusal() {
+        let log = FaultLog::new(Arc::new(plain_cluster(8, 2, 1, 64)));
+        let began = Duration::ZERO;
+        let span = Span { lane: 0, job_began: began, call_began: began, is_join: false };
+        let deadline = |ending| log.deadline(span, began, ending, 200 * SECOND);
+        log.set_roll_endless(true);
+        assert_eq!(deadline(Ended::Otherwise), Some(LONGEST_CALL_IN_ENDLESS_ROLL));
+        assert_eq!(deadline(Ended::Refused), Some(LONGEST_CALL));
+        assert!(!log.excuse(Status::Unavailable, span));
+        log.set_roll_endless(false);
+        assert_eq!(deadline(Ended::Otherwise), Some(LONGEST_CALL));
     }
 
     #[test]

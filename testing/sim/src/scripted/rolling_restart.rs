@@ -34,19 +34,24 @@ pub async fn play(world: &Arc<World>, host: &Host, may_be_endless: bool) {
     world.servers().into_iter().for_each(|site| world.throttle(site, STRIPE_TIME));
     let stripes = STRIPES_A_SERVER * world.cluster.servers.len() as u64;
     let file = File::dense("climate", stripes * world.cluster.stripe);
-    during_a_roll(roll(), run(world, in_blocks(world, &file, 4))).await;
-    during_a_roll(roll(), save(world, &file, 2)).await;
-    during_a_roll(roll(), load(world, &file)).await;
+    during_a_roll(world, roll(), run(world, in_blocks(world, &file, 4))).await;
+    during_a_roll(world, roll(), save(world, &file, 2)).await;
+    during_a_roll(world, roll(), load(world, &file)).await;
     world.servers().into_iter().for_each(|site| world.throttle(site, Duration::ZERO));
     check_after_faults(world, host, &[file]).await;
 }
 
-async fn during_a_roll(roll: impl Future<Output = Infallible>, job: impl Future<Output = ()>) {
+async fn during_a_roll(
+    world: &World,
+    roll: impl Future<Output = Infallible>,
+    job: impl Future<Output = ()>,
+) {
     tokio::select! {
         biased;
         () = job => {}
         never = roll => match never {},
     }
+    world.fault_log.set_roll_endless(false);
 }
 
 async fn roll(world: &World, host: &Host, may_be_endless: bool) -> Infallible {
@@ -68,6 +73,7 @@ async fn roll(world: &World, host: &Host, may_be_endless: bool) -> Infallible {
         if !is_endless {
             return std::future::pending().await;
         }
+        world.fault_log.set_roll_endless(true);
     }
 }
 
