@@ -1,12 +1,14 @@
 """A cluster whose catalog is full. Attributes no longer go there, so an earlier version has filled it: see make_full_catalog."""
 import re
+import signal
 import socket
 import sys
+import time
 from contextlib import suppress
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
-from kit import NO_SPACE, Cluster, attempt, client, require, run
+from kit import NO_SPACE, Cluster, attempt, client, require, run, send
 
 HERE = Path(__file__).resolve().parent
 
@@ -42,6 +44,13 @@ class FullCluster(Cluster):
     def require_full(self):
         refused = self.save(1000, 1, 2)
         require(refused.returncode == NO_SPACE and "catalog" in refused.stderr, f"the catalog is not full: {refused.stderr[-200:]}")
+
+    def restart_servers(self):
+        """Their peaks then leave out the whole cluster's start, which cold_start_of_a_full_catalog_breaks_server_memory judges."""
+        for server in self.role("server"):
+            send(server["pid"], signal.SIGKILL)
+        time.sleep(1)
+        self.up()
 
     def peak_of_servers(self):
         """In MB."""

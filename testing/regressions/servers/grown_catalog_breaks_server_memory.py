@@ -2,11 +2,10 @@
 """Promise 17: a storage server takes at most 512 MB, however much it stores.
 The catalog has grown to 80 MiB. The servers restart, and the catalog is lost and recovered twice.
 The control is the peak before the recoveries."""
-import signal
 import time
 
 from full_catalog import FullCluster
-from kit import require, send, verdict
+from kit import require, verdict
 
 peaks = {}
 
@@ -18,11 +17,8 @@ def measure(step):
 
 
 with FullCluster() as cluster:
-    measure("start")
-    for server in cluster.role("server"):
-        send(server["pid"], signal.SIGKILL)
-    time.sleep(1)
-    cluster.up()
+    cluster.require_full()
+    cluster.restart_servers()
     measure("restart")
     for number in (1, 2):
         cluster.destroy(cluster.role("catalog")[0])
