@@ -83,6 +83,18 @@ is ignored. The constants are from `lustre_user.h`. **This code has never run.**
 That is done only on tmpfs. At first it was done wherever reads pass through the page cache, which includes a cold Lustre or NFS. There each half stripe
 waited for the one before: in the simulator one rank's load of 12,288 stripes took 31 s. The same goes for the small windows in which a rank reads its strand. What a warm cache of such a file system loses by this was not measured.
 
+## Reading half stripes on another grid
+
+A strand that saves through the page cache stores half a stripe in each entry. A window then had more than the 8 runs that are read straight into it, and was
+copied. In the simulator one rank's load of 6,144 such entries, in 2,200 segments, took 38 and 44 s (`stuck-target`, seeds 184 and 148).
+
+The first guess was that the simulated folder claimed to be in memory. In that scenario it does not. By the code, the time went to two things. Indexes were read
+one after another to look for runs, and again for the copy, since only three were kept. And a leader that shares its memory has 8 stripes for bytes in transit,
+which held about three reads. Tiny stripes make both worse than they would be at full size.
+
+A window may now also have 16 runs of at least half a stripe of a file. Once one is found, the other indexes are read side by side. The two changes were not
+measured apart, nor on a real file system.
+
 ## Not solved
 
 While several jobs took turns on one folder on CephFS, some small `flat` saves waited about 4 s in opening their image, just after it had been

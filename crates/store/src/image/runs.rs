@@ -6,13 +6,17 @@
 use bytes::Bytes;
 use futures::future::try_join_all;
 use sheaf_core::extents::Extents;
+use sheaf_core::image::Blob;
 use sheaf_core::{ByteRange, SheafError};
 use sheaf_net::{Budget, Buffer, Permit};
 
-use super::{EntryRange, Image, slices_meeting};
+use super::{EntryRange, Image, Slice, Slices, slices_meeting};
 
 /// A window of more runs than this is copied instead, since all its runs would be fetched at once.
 const MAX_RUNS: usize = 8;
+/// It may also have so many [long](Image::is_long) runs. A strand that saves through the page cache stores
+/// half a stripe in each entry. To copy those, a reader with little memory would fetch a few at a time.
+const MAX_LONG_RUNS: usize = 16;
 
 struct Run {
     part: EntryRange,
@@ -80,19 +84,54 @@ impl Image {
 
     /// The runs of `wanted` in order, if they cover it, and no layer hides any byte of another.
     async fn runs(&self, wanted: &Extents) -> Result<Option<Vec<Run>>, SheafError> {
+        let layers = self.manifest.layers.iter();
+        let mut slices: Slices<'_> = Box::new(layers.flat_map(|it| slices_meeting(it, wanted)));
         let mut runs = Vec::new();
-        for layer in &self.manifest.layers {
-            for slice in slices_meeting(layer, wanted) {
-                for part in self.stretch(slice).await?.entries_within(slice.range) {
-                    if !part.add_to(&mut runs, wanted) {
-                        return Ok(None);
-                    }
-                }
+        loop {
+            // After a long run, more are likely, and their indexes would otherwise take a round trip each.
+            let at_once = if runs.iter().any(|run| self.is_long(run)) { MAX_RUNS } else { 1 };
+            let batch = slices.by_ref().take(at_once);
+            let batch = Vec::from_iter(batch.map(|slice| self.runs_in(slice, wanted)));
+            if batch.is_empty() {
+                break;
+            }
+            for found in try_join_all(batch).await? {
+                let Some(found) = found else { return Ok(None) };
+                runs.extend(found);
+            }
+            if !self.are_few(&runs) {
+                return Ok(None);
             }
         }
         runs.sort_by_key(|run| run.position);
         let next = |end, run: &Run| (run.position == end).then(|| end + run.span.len());
         Ok((runs.iter().try_fold(0, next) == Some(wanted.bytes())).then_some(runs))
+    }
+
+    /// What `slice` has of `wanted`, if that is a few runs.
+    async fn runs_in(
+        &self,
+        slice: Slice<'_>,
+        wanted: &Extents,
+    ) -> Result<Option<Vec<Run>>, SheafError> {
+        let mut runs = Vec::new();
+        for part in self.stretch(slice).await?.entries_within(slice.range) {
+            if !part.add_to(&mut runs, wanted) || !self.are_few(&runs) {
+                return Ok(None);
+            }
+        }
+        Ok(Some(runs))
+    }
+
+    fn are_few(&self, runs: &[Run]) -> bool {
+        let long = runs.iter().filter(|run| self.is_long(run)).count();
+        runs.len() <= MAX_RUNS + long.min(MAX_LONG_RUNS)
+    }
+
+    /// Whether `run` is at least half a stripe of a folder's file, and so is one read that is worth its call.
+    fn is_long(&self, run: &Run) -> bool {
+        let is_in_file = matches!(run.part.entry.data.stored(), Blob::File(_));
+        is_in_file && run.span.len() >= self.reader.stripe() / 2
     }
 }
 
@@ -122,6 +161,6 @@ impl EntryRange {
         drop(copies);
         let Some(length) = length else { return false };
         runs.push(Run { part: self, span: ByteRange::at(start, length), position });
-        runs.len() <= MAX_RUNS
+        true
     }
 }

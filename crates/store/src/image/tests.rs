@@ -107,6 +107,27 @@ fn a_window_is_read_as_runs_only_if_it_is_stored_as_it_is_wanted() {
 }
 
 #[test]
+fn a_window_of_many_entries_is_read_as_runs_only_if_they_are_half_stripes() {
+    for (length, is_runs) in [(STRIPE / 2, true), (STRIPE / 4, false)] {
+        let temp = TempFolder::new();
+        let segment = async |number: u32| {
+            let (writer, mut entries) = (temp.writer(object(number), Format::Segments), vec![]);
+            for index in 0..4 {
+                let start = u64::from(4 * number + index) * length;
+                entries.push(put_window(&*writer, 0, extents(&[(start, length)])).await);
+            }
+            Band::whole(writer.finish(&entries, &[]).await.unwrap())
+        };
+        let bands = Vec::from_iter((0..4).map(|number| temp.run(segment(number))));
+        let image = Image::new(temp.reader(), Manifest { layers: vec![bands] });
+        let wanted = extents(&[(0, 16 * length)]);
+        let runs = temp.run(image.read_runs(&wanted, None, &tight_memory())).unwrap();
+        let bytes = runs.map(|(chunks, _)| chunks.concat());
+        assert_eq!(bytes, is_runs.then(|| content(0, &wanted).to_vec()));
+    }
+}
+
+#[test]
 fn two_segments_of_a_band_that_have_the_same_byte_are_corrupt() {
     let temp = TempFolder::new();
     let layered = temp.run(image(&temp, &[extents(&[(0, 10)]), extents(&[(9, 10)])]));
