@@ -96,7 +96,7 @@ fn restarting_each_server_in_turn_fails_no_call() {
 }
 
 #[test]
-fn every_call_succeeds_within_30_s_even_if_the_roll_never_ends() {
+fn every_call_succeeds_even_if_the_roll_never_ends() {
     holds(Scenario::RollingRestart, 100, "rebuilt, endless rolls, single rolls");
 }
 
