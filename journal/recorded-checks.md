@@ -52,6 +52,41 @@ Three were faults of the simulator, one was a crawling server, and one was a sec
 In one run of CI on 29e95771 at a load of over 200, `test_several_handles_on_one_file` on CephFS ran out of its 300 s, and a job in `paths/dead_worker_leaves_later_saves_unprotected` did not end in time.
 Both were probably starved, but that was not proved.
 
+## With compression, one pipeline and shared disks
+
+Both runs were made on 00117672 by someone who had written none of Sheaf, side by side and beside the whole suite, at a load of up to 780.
+
+| check | seed | backends | calls | faults | violations |
+| --- | --- | --- | ---: | ---: | --- |
+| as it is, 450 s | 270871 | all six | 8,631 | 681 | 55, in 49 calls and events: rows 20, 22, 23, 33, 73, 75 and 76 |
+| `--heavy`, compressed, 170 s | 270873 | `segments`, `embedded-in-job`, `etcd` | 1,015 | 140 | 19: rows 20, 22 and 83 |
+
+None was a wrong byte, a lost checkpoint or a split outcome.
+
+| what | whose fault |
+| --- | --- |
+| In a full `flat` folder three reads gave `SHEAF_NO_SPACE`, all within 5 s of its filling. The reads of the next 19 s worked | Sheaf's. A read must record its outcome, as in [the open bug](bugs/jobs-spent-the-reserve.md), but this folder had only just filled |
+| Two saves that succeeded in 33 and 36 s counted as late deaths | the judge's. Starvation had stretched an earlier `flap` to 31 s, and the judge takes such a job for lost ever after |
+| All the others were late calls, or `SHEAF_UNAVAILABLE` from an etcd that did not answer. Most were in two of the three etcd clusters | probably starvation, but that was not proved |
+
+In those clusters a restarted member could not rejoin for 80 s, which is an open bug. Healthy leaders were [asked to hand over](lagging-leader.md) 5 to 15 times in each cluster.
+Two starved commands were told that the catalog "was restored or recovered just now", and it had not been. The cause of that was not found.
+
+The check does not reach compression: its bytes are noise, and it keeps `SHEAF_` variables from its ranks. The second run used a copy that sets `SHEAF_COMPRESS=on`,
+and gives three words in four three constant bytes. `sheaf ls` had those checkpoints at 0.71 of their size.
+
+| new work | promises | what reaches it |
+| --- | --- | --- |
+| ranks that move their own bytes; one pipeline | 1 to 3, 8, 10, 11, 18, 19 | `--heavy`. The report cannot tell a compressed save in strands, since it goes by the bytes sent |
+| restarts on another grid | 8, 18, 19 | `--heavy`, up to 70 nodes |
+| rolling restarts; stuck targets | 83; 84 | `--heavy`. A stuck target spares short files unless `stuck_target_with_short_files` is asked for |
+| compression | 93 | only that copy |
+| lists stored with their checkpoint | 64 to 66, 88 | any run, with short lists |
+| sharing disks; last steps of a call | 4, 7, 20 to 23 | any run on a machine that is not starved |
+| HDF5's readers; rights; replaced versions | 52, 54, 60, 79, 89, 90 | nothing |
+
+The check judges rows 1 to 14, 16 to 26, 28 to 31, 33, 34, 36 to 38, 40 to 42, 47 to 50, 53, 55 to 58, 64 to 67 and 71 to 76, and with `--heavy` 83, 84 and 88. It judges no other.
+
 ## What the testers found in the fixes
 
 Testers who attacked each batch of fixes on the real system found more bugs than the check did, and many that the fixes had made.
