@@ -429,6 +429,14 @@ The second reader read the diffs and the code, and put no bug back.
 | `paths/replaced_version_takes_the_room_of_a_save` | the disk shrinks after the close, since a small one keeps no version | as strict. Its twin for a stream no longer reaches its case; `replaced_version_stays_while_the_disk_fills` does |
 | `stored/lost_description_blocks_every_rewrite` | it picks the smallest file, and not a directory | as strict |
 | the limits on arrays and attributes | they follow the raised limits | as strict |
+| `every_call_succeeds_even_if_the_roll_never_ends` | it was expected to fail. It must now pass, with 90 s for a call once the roll is past its first lap. 11 seeds of 500 took 31 to 45 s | **looser** in time than the 30 s of other calls, and accepted: promise 7 names no time. Errors are still violations |
+| the simulator's `may_have_lost_draft` | `SHEAF_CORRUPT` from a draft is excused if lost disks and restarted servers together exceed parity | **looser**, and accepted: nothing was committed. It counts any restart, and not only one during a seal |
+| `over_a_quota_that_only_a_sync_reports` | it sets `SHEAF_COMPRESS=off`, since compressed bytes fitted in its quota | as strict |
+| `folder/stuck_strands_of_a_whole_node` (new) | it gained a healthy second node after it had failed | accepted, but a job of one node whose strands are all stuck waits 10 s, and has no test |
+| six scripts that filled the catalog with attributes | attributes no longer go there. Three start from an archived full catalog, and three use long errors. A seventh went with `shrink_idle_run` | they reach their limits again, but no longer watch the catalog fill |
+| two of those, on a server's memory | the whole cluster's start took 527 MB in one run of four, and is now a script of its own, for an open bug | **weaker**, by that start |
+| `outages/partial_save_is_refused_only_after_its_reading` | two servers are slow, since a save now does without one | the same limit |
+| `an_aggregator_that_hangs_is_raced_and_then_fenced` | its aggregators answer probes | the same assertions |
 | `trap.c` | it waits at the new name at which ranks meet | not read |
 | tests of ranks that filled windows | gone with that mechanism | not read |
 | the times in `core/retry/tests.rs` | 32 and 33 s for 40 and 41, since the limit moved | not read |
