@@ -8,6 +8,9 @@
 
 **Fix.** A read that has used up its time gets one more try, on the newest revision, and no retry.
 
+That try began at the read's start, and took up to 22 s more to come to the bytes that were lost, past disks that stalled. Ten runs ended after 30 to 52 s,
+and two on a busy machine after 62 and 63. So the try now begins with the bytes at which the read was given up.
+
 **Test.** `testing/regressions/outages/mpi_read_refused_late.py`.
 
 **Cost.** A read that has failed for 24 s no longer waits for a second repair, which might have saved it.

@@ -385,7 +385,13 @@ impl StoredBytes {
     /// reclaimed. The error is returned only if the revision was still the newest.
     fn with_reader<T>(&mut self, work: impl Fn(Option<&DirectReader>) -> Result<T>) -> Result<T> {
         loop {
-            let error = match self.open_reader().and_then(|reader| work(reader.as_deref())) {
+            let mut refused = None;
+            let result = self.open_reader().and_then(|reader| {
+                let note_refused =
+                    |_: &_| refused = reader.as_ref().and_then(|it| it.take_refused());
+                work(reader.as_deref()).inspect_err(note_refused)
+            });
+            let error = match result {
                 Ok(done) => return Ok(done),
                 Err(error) => error,
             };
@@ -401,6 +407,10 @@ impl StoredBytes {
                 self.session.wait(self.access.update());
                 let access = self.access.without_retries();
                 let reader = DirectReader::open(self.session, &access, &self.revision.checkpoint)?;
+                // From its start, the read may take as long again to come to the bytes that it lacks.
+                if let Some((reader, refused)) = reader.as_ref().zip(refused) {
+                    reader.try_refused(&refused)?;
+                }
                 return work(reader.as_ref());
             }
         }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use sheaf_coordinator::DraftAccess;
@@ -43,6 +44,8 @@ pub struct DirectReader {
     pattern: Mutex<ReadPattern>,
     /// The blocks kept for tiny reads, each with its offset, the newest first.
     blocks: Mutex<VecDeque<(u64, Vec<u8>)>>,
+    /// The bytes at which a read has last been given up.
+    refused: Mutex<Option<Extents>>,
     size: u64,
     footprint: u64,
 }
@@ -88,6 +91,7 @@ impl DirectReader {
                 uncached,
                 pattern: Mutex::default(),
                 blocks: Mutex::default(),
+                refused: Mutex::default(),
                 size: kept.size,
                 footprint,
             }
@@ -139,6 +143,26 @@ impl DirectReader {
         Ok(moved)
     }
 
+    /// The bytes at which the last read that failed was given up, unless they have been taken.
+    pub fn take_refused(&self) -> Option<Extents> {
+        self.refused.lock().take()
+    }
+
+    /// Fails unless the bytes that another reader has `refused` can be read here.
+    pub fn try_refused(&self, refused: &Extents) -> Result<(), SheafError> {
+        let in_file: Extents = refused.within(ByteRange::new(0, self.size)).collect();
+        if in_file.count() == 0 {
+            return Ok(());
+        }
+        self.session.make_way_for(in_file.bytes() as usize);
+        self.session.wait(self.fetch_patiently(&in_file)).map(drop)
+    }
+
+    async fn fetch_patiently(&self, wanted: &Extents) -> Result<Vec<Bytes>, SheafError> {
+        let fetched = self.access.retrying(|| fetch(&self.image, wanted)).await;
+        fetched.inspect_err(|_| *self.refused.lock() = Some(wanted.clone()))
+    }
+
     fn read_from_block(
         &self,
         range: ByteRange,
@@ -150,7 +174,7 @@ impl DirectReader {
         let kept = blocks.iter().position(|(offset, _)| *offset == start);
         if kept.is_none() {
             let wanted = Extents::from_iter([ByteRange::new(start, self.size.min(start + BLOCK))]);
-            let chunks = self.session.wait(self.access.retrying(|| fetch(&self.image, &wanted)))?;
+            let chunks = self.session.wait(self.fetch_patiently(&wanted))?;
             blocks.truncate(BLOCKS - 1);
             blocks.push_front((start, chunks.concat()));
         }
@@ -186,7 +210,7 @@ impl DirectReader {
     ) -> Result<(), SheafError> {
         let wanted = window.ranges.finish();
         self.session.make_way_for(wanted.bytes() as usize);
-        let chunks = self.access.retrying(|| fetch(&self.image, &wanted)).await?;
+        let chunks = self.fetch_patiently(&wanted).await?;
         let mut chunks = chunks.iter();
         let mut chunk = &[][..];
         for (mut position, mut length) in window.targets {
