@@ -9,7 +9,8 @@
 **Fix.** A read that has used up its time gets one more try, on the newest revision, and no retry.
 
 That try began at the read's start, and took up to 22 s more to come to the bytes that were lost, past disks that stalled. Ten runs ended after 30 to 52 s,
-and two on a busy machine after 62 and 63. So the try now begins with the bytes at which the read was given up.
+and two on a busy machine after 62 and 63. So the try now begins with the bytes at which the read was given up. Ten runs of a debug build then ended
+after 29 to 48 s. No run of either ten passed 60 s, so it is not shown that this ends the late ones.
 
 **Test.** `testing/regressions/outages/mpi_read_refused_late.py`.
 
