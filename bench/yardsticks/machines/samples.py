@@ -5,7 +5,6 @@ import json
 import os
 import statistics
 import time
-from bisect import bisect
 from collections import defaultdict
 from pathlib import Path
 
@@ -69,8 +68,8 @@ def read_samples(machine: Path) -> list[Sample]:
 
 def use_between(samples: list[Sample], start: float, end: float) -> Sample | None:
     """Percentages of the processors' time, MB/s, segments sent again, and peak MB."""
-    times = [sample["time"] for sample in samples]
-    during = samples[max(bisect(times, start) - 1, 0) : bisect(times, end) + 1]
+    # None from outside, since that may be of the benchmark's own work, or from after a power cut.
+    during = [sample for sample in samples if start <= sample["time"] <= end]
     if len(during) < 2:
         return None
     grown = {name: during[-1][name] - during[0][name] for name in COLUMNS}

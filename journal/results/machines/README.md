@@ -39,3 +39,6 @@ The last two come from samples five seconds apart, which lack one server.
 `plain-write-2.txt` is the final series in that shape, and `folder-power-loss.txt` the power cuts of [folder.md](../../folder.md#a-real-loss-of-power).
 `slow-disk.txt` belongs to [lost-and-slow-servers.md](../../lost-and-slow-servers.md).
 `mpiio-against-romio.txt` has the quiet series of [mpiio-against-romio.md](../../mpiio-against-romio.md), each on one machine of 32 cores. `mpiio-applications.txt` has its real programs.
+
+`rehearsal-0.3.jsonl` has the unedited reports of [rehearsal.md](../../rehearsal.md), whose table gives each line's commit and settings.
+`rehearsal-0.3-busy.txt` is what `samples.py` printed for the same runs. Its labels `old-job`, `gather`, `sep-faults`, `after-cut`, `job-lost` and `gather-lost` are lines 1 to 6.
