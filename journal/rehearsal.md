@@ -44,6 +44,8 @@ The buffers were mapped from files. Since they do not fit in memory, a node read
 **Peak memory.** A separate aggregator took 179 MB of its 256. A server took 227 MB with strands, and 150 without.
 The library's own cannot be told from mapped buffers, but all anonymous and shared memory of a node stayed under 470 MB, with its system and the benchmark.
 
+Since these runs a save has at most four strands for each server, so the defaults take line 2's path. That has not been timed on machines.
+
 ## Why ([what was busy](results/machines/rehearsal-0.3-busy.txt))
 
 **In a save with aggregators in the job, the servers' cores are the limit.** They are about 1% idle in mid-save, and the nodes 60%. In one server's profile
