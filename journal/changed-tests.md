@@ -434,7 +434,7 @@ The second reader read the diffs and the code, and put no bug back.
 | `over_a_quota_that_only_a_sync_reports` | it sets `SHEAF_COMPRESS=off`, since compressed bytes fitted in its quota | as strict |
 | `folder/stuck_strands_of_a_whole_node` (new) | it gained a healthy second node after it had failed | accepted, but a job of one node whose strands are all stuck waits 10 s, and has no test |
 | six scripts that filled the catalog with attributes | attributes no longer go there. Three start from an archived full catalog, and three use long errors. A seventh went with `shrink_idle_run` | they reach their limits again, but no longer watch the catalog fill |
-| two of those, on a server's memory | the whole cluster's start took 527 MB in one run of four, and is now a script of its own, for an open bug | **weaker**, by that start |
+| two of those, on a server's memory | the whole cluster's start took 527 MB in one run of four, and is now a script of its own, for an open bug | **weaker**: that start may now take 600 MB |
 | `outages/partial_save_is_refused_only_after_its_reading` | two servers are slow, since a save now does without one | the same limit |
 | `an_aggregator_that_hangs_is_raced_and_then_fenced` | its aggregators answer probes | the same assertions |
 | `trap.c` | it waits at the new name at which ranks meet | not read |

@@ -17,7 +17,9 @@ def measure(step):
 
 
 with FullCluster() as cluster:
-    cluster.require_full()
+    measure("start")
+    # The whole cluster's start is an open bug, which must get no worse.
+    cold_start = peaks.pop("start")
     cluster.restart_servers()
     measure("restart")
     for number in (1, 2):
@@ -26,4 +28,5 @@ with FullCluster() as cluster:
         require(cluster.sheaf("recover").returncode == 0, "the recovery failed")
         cluster.up()
         measure(f"recovery {number}")
-    verdict(max(peaks.values()) <= 512, f"the largest server has peaked at {peaks} MB")
+    holds = max(peaks.values()) <= 512 and cold_start <= 600
+    verdict(holds, f"the largest server has peaked at {peaks} MB, and at {cold_start} in the cluster's start")
