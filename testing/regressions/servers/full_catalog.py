@@ -1,4 +1,5 @@
 """A cluster whose catalog is full. Attributes no longer go there, so an earlier version has filled it: see make_full_catalog."""
+import os
 import re
 import signal
 import socket
@@ -38,7 +39,8 @@ class FullCluster(Cluster):
 
     def save(self, first, count, last):
         """Saves checkpoints `last - 1` and `last` of so many files, until one is refused."""
-        alone = {"SHEAF_JOB": f"from-{first}-to-{last}", "SHEAF_RANK": "0", "SHEAF_SIZE": "1"}
+        # All copies of the archive are one cluster to a job, so scripts that run side by side need names of their own.
+        alone = {"SHEAF_JOB": f"{os.getpid()}-from-{first}-to-{last}", "SHEAF_RANK": "0", "SHEAF_SIZE": "1"}
         return attempt(client(HERE / "grown_files.c"), first, count, last, 130_000, timeout=300, **self.env | alone)
 
     def require_full(self):
