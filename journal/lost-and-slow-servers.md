@@ -94,3 +94,12 @@ grants that need the node, and tries it with one cell at a time beside its other
 
 In `--scenario silent-node`, one node of eight is cut off from the aggregators for 18 s. Its own bytes take 1 s. In
 twelve seeds, the save ended 1.4 to 4.4 s after the cut before this change, and 1.4 to 2.0 s after it since.
+
+## Room for a hedge
+
+Racing a late read of inherited parts against their rebuild filled the other servers' disks, and the one rebuild that was needed then failed
+(`servers/rebuild_beside_a_slow_reading_fills_the_disks`). Such a hedge now begins only once each other server has twice its share of the room.
+Until then the slow server is waited for, and the others are asked again every so often. The factor of two is by reasoning.
+
+The room is not part of a probe's answer, which must never wait for the disk. It has a request of its own, sent only when the hedge is due.
+A server that is away is not covered: its parts must be rebuilt anyway unless it returns.

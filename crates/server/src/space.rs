@@ -47,6 +47,13 @@ impl Reserve {
     }
 }
 
+/// This server's share of the space that stripes may still take.
+pub fn room_for_stripes(disk: &dyn Disk) -> u64 {
+    disk.space().map_or(u64::MAX, |space| {
+        space.available.saturating_sub(reserve(space)) / space.sharing.servers.max(1)
+    })
+}
+
 fn reserve(space: Space) -> u64 {
     match space.sharing.etcd {
         true => (space.capacity / SHARE_BESIDE_ETCD).min(MAX_RESERVE_BESIDE_ETCD),

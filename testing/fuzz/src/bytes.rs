@@ -92,6 +92,7 @@ const DECODERS: &[fn(&[u8])] = decoders! {
         job::TakeCensus, job::RunLost, job::Leave, job::List, share::Pull, share::BorrowSlot, share::ReturnSlot, share::Deliver, job::PingRanks,
         share::TakePacket, share::GivePacket, share::CopyShared, job::Reattach, job::PingLeader,
         job::RollCall, job::FetchPage, rank::OfferCores, rank::RunStrand, rank::StrandProgress, server::TimeWrites,
+        server::MeasureRoom,
         aggregator::Appoint, aggregator::IntroduceMember, aggregator::PassOn, aggregator::FindMembersLateFile,
         aggregator::FindLateFile,
         post::HandOver, post::Relay, post::PaintRank, post::ClearRank,

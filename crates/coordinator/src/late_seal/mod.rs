@@ -10,11 +10,11 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, OptionFuture, join_all};
+use futures::future::{BoxFuture, Either, OptionFuture, join_all};
 use sheaf_core::durable::{Answers, Event, HedgeCost, MakeDurable, UnconfirmedParts};
 use sheaf_core::image::{LostParts, Part};
 use sheaf_core::message::aggregator::Done;
-use sheaf_core::message::server::Probe;
+use sheaf_core::message::server::{MeasureRoom, Probe};
 use sheaf_core::{ServerId, timeouts};
 
 use self::inquiry::{Asking, Inquiry};
@@ -93,14 +93,21 @@ impl Attempt<'_> {
                     .narrowing_hedge_after(context.host.now() - began, || self.servers_to_avoid())
             });
             let is_time_to_narrow = narrow_after.flatten().map(|time| context.host.sleep(time));
+            let is_time = is_time.map(Either::Left).or(is_time_to_narrow.map(Either::Right));
+            let may_begin = is_time.map(|is_time| {
+                let has_room = self.until_room(answers, parts);
+                async move {
+                    is_time.await;
+                    has_room.await
+                }
+            });
             tokio::select! {
                 biased;
                 goes_on = inquiry.advance() => if !goes_on {
                     last_late.report(self);
                     return Ok(inquiry.answers.unconfirmed());
                 },
-                Some(()) = OptionFuture::from(is_time) => break,
-                Some(()) = OptionFuture::from(is_time_to_narrow) => break,
+                Some(()) = OptionFuture::from(may_begin) => break,
             }
         }
         let lacking = inquiry.answers.unconfirmed();
@@ -122,6 +129,31 @@ impl Attempt<'_> {
         let result = race(inquiry.finish(), rebuild).await;
         last_late.report(self);
         result.map_err(|rebuilt| Overtaken { late, rebuilt })
+    }
+
+    /// Ends once the other servers have ample room for a hedge, if that would rebuild inherited `parts` of a
+    /// server that may yet answer. It would otherwise fill their disks, and fail writes that are needed.
+    fn until_room<'a>(&'a self, answers: &Answers, parts: &'a [&Part]) -> BoxFuture<'a, ()> {
+        let Context { host, cluster, servers, .. } = self.context;
+        let awaited = answers.awaited().clone();
+        let (takers, needed) = answers.room_for_hedge(self.servers_to_avoid());
+        Box::pin(async move {
+            let is_inherited = |part: &Part| part.object.attempt != self.id;
+            if !parts.iter().any(|part| awaited.contains(&part.server) && is_inherited(part)) {
+                return;
+            }
+            loop {
+                let measure = |server: &ServerId| servers.ask(*server, MeasureRoom);
+                let rooms = join_all(Vec::from_iter(takers.iter().map(measure))).await;
+                // The others would have to take the share of one that does not answer.
+                let rooms = Vec::from_iter(rooms.into_iter().flatten());
+                let in_all = needed.saturating_mul(takers.len() as u64);
+                if rooms.iter().min().is_some_and(|least| *least >= in_all / rooms.len() as u64) {
+                    return;
+                }
+                host.sleep(timeouts::longest_hedge_delay(cluster)).await;
+            }
+        })
     }
 
     fn hedge_cost(&self, round: &Round, question: Question, parts: &[&Part]) -> HedgeCost {

@@ -6,6 +6,7 @@
 //!
 //! - Hedging decides only where stripes lie. What was rebuilt is sealed and confirmed in a new round.
 //! - Narrower groups take more space for good, so a hedge that needs them begins much later.
+//! - What a save inherits may be far more than the others have room for, so that is asked first.
 //! - A server that has been overtaken is not used again, so few hedges can win in one save.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,9 @@ use super::UnconfirmedParts;
 use crate::cluster::ServerConfig;
 use crate::image::Part;
 use crate::{Cluster, ServerId, timeouts};
+
+/// A hedge may take one part in so many of a server's room. The rest is for writes that are needed.
+const ROOM_TO_HEDGE: u64 = 2;
 
 /// What it takes to do without a server, which decides for how long that is waited for first.
 #[derive(Debug, Clone, Copy)]
@@ -144,6 +148,23 @@ impl<'a> Answers<'a> {
         others.len().saturating_sub(parity)
     }
 
+    /// The servers that a hedge would write to, and the room that each must have for it.
+    pub fn room_for_hedge(&self, unusable: BTreeSet<ServerId>) -> (BTreeSet<ServerId>, u64) {
+        let late = self.late();
+        let in_service = self.cluster.in_service().map(|server| server.id);
+        let takers = &BTreeSet::from_iter(in_service) - &(&late | &unusable);
+        let mut bytes = late.iter().map(|server| self.bytes[server]).fold(0, u64::saturating_add);
+        let width = self.cluster.width_with(self.parity) as u64;
+        let width_left = self.width_without_late(|| unusable).max(1) as u64;
+        if width_left < width {
+            // The late servers' groups are written again in full, with more parity.
+            let data = bytes.saturating_mul(width);
+            bytes = data.saturating_mul(width_left + u64::from(self.parity)) / width_left;
+        }
+        let each = bytes.saturating_mul(ROOM_TO_HEDGE) / takers.len().max(1) as u64;
+        (takers, each)
+    }
+
     /// How long to wait for the next answer before hedging, when the question has taken `elapsed` so far.
     pub fn hedge_after(&self, elapsed: Duration, cost: HedgeCost) -> Duration {
         let width = self.cluster.width_with(self.parity) as f64;
@@ -232,6 +253,21 @@ mod tests {
         with_late(1, |answers| {
             assert!(answers.can_do_without_late(last(6)));
             assert!(!answers.can_do_without_late(last(7)));
+        });
+    }
+
+    #[test]
+    fn a_hedge_that_makes_groups_narrower_needs_room_for_all_their_stripes() {
+        with_late(1, |answers| {
+            let with_others = |others: u16| {
+                let (takers, each) =
+                    answers.room_for_hedge((1 + others..16).map(ServerId).collect());
+                assert_eq!(takers, (1..=others).map(ServerId).collect());
+                each
+            };
+            assert_eq!(with_others(9), 2);
+            // Eight stripes of 9 bytes, each with a copy, on two servers.
+            assert_eq!(with_others(2), 144);
         });
     }
 
