@@ -41,4 +41,5 @@ The last two come from samples five seconds apart, which lack one server.
 `mpiio-against-romio.txt` has the quiet series of [mpiio-against-romio.md](../../mpiio-against-romio.md), each on one machine of 32 cores. `mpiio-applications.txt` has its real programs.
 
 `rehearsal-0.3.jsonl` has the unedited reports of [rehearsal.md](../../rehearsal.md), whose table gives each line's commit and settings.
-`rehearsal-0.3-busy.txt` is what `samples.py` printed for the same runs. Its labels `old-job`, `gather`, `sep-faults`, `after-cut`, `job-lost` and `gather-lost` are lines 1 to 6.
+`rehearsal-0.3-busy.txt` is what `samples.py` printed for the same runs. Its labels `old-job`, `gather`, `sep-faults`, `after-cut`, `job-lost`, `gather-lost` and `ranges` are lines 1 to 7.
+`sep-healthy` and `job-healthy` were ended on purpose before their restarts, and the lines about their exit status are left out.
