@@ -89,3 +89,9 @@ The tunnels also cost more with more peers: in the profile, 18% went to finding 
 ## Not measured
 
 Shuffled placement, a series of saves, strands without repeated stripes, and a server that falls silent: the lost one was killed, so its peers were told at once.
+
+## What to try next for the restart
+
+Before it scatters, the root should read three gathered indexes, and divide their bytes by the windows that they touch. If that sliver is at least a sixteenth
+of a window, it should read by ranges. Cirrus-9's slivers are 6.6 MB at an eighth and 3.7 MB whole when placed in order, and 480 and 236 KB when shuffled.
+For what is still scattered, 32 tasks for each node in a round should cut the tails, and large shares should go straight. None of this has been timed.
