@@ -87,7 +87,7 @@ disks full, and was refused after 12 s.
 | refuse only after 30 s | every save on full disks would wait so long, and one whose tasks are long would be refused all the same |
 | **wait until each other open attempt has renewed its lease or has ended** | `coordinator/reclaim/silent.rs`. A live one costs 4 s at most |
 
-The first round of reclaiming waits only if it has found no garbage, so a save that merely comes before maintenance waits for nobody.
+The first round of reclaiming never waits. It once did if it had found no garbage, and in seed 4382 of `drafts` a save then waited 34 s for room that it could do without.
 The restart's save now succeeds, after 31 s. The wait is 34 s at most, so a dead job with a longer `SHEAF_SILENCE` can still get it refused.
 
 ## Wrong guesses

@@ -72,10 +72,10 @@ fn every_promise_holds_when_ranks_move_their_own_bytes() {
 fn every_promise_holds_in_restarts_on_other_grids() {
     let listed = "\
         scattered, updates scattered, cleared before scattering, letters relayed, revoked, \
-        granted through deputies, fault Cut, fault Kill, fault Pause, status Ok, status PeerLost, \
+        granted through deputies, fault Kill, fault Pause, status Ok, status PeerLost, \
         injected at Step(RankCopying), injected at Step(WindowFilled)";
-    holds(Scenario::Regrid, SEEDS / 24, listed);
-    holds(Scenario::FolderRegrid, SEEDS / 24, listed);
+    holds(Scenario::Regrid, SEEDS / 24, &format!("{listed}, fault Cut"));
+    holds(Scenario::FolderRegrid, SEEDS / 24, &format!("{listed}, fault CutFromNodes"));
 }
 
 #[test]

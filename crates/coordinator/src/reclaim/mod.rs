@@ -64,12 +64,10 @@ impl Context {
     ) -> Result<(), SheafError> {
         let mut state = ReclaimState::default();
         self.reclaim_round(&mut state, Scope::Cluster, Duration::ZERO).await?;
-        // Waiting may take a whole lease, so what was free for the taking is tried first. But only
-        // once, since a busy cluster always has a little garbage.
-        let is_worth_a_try = is_first_try && state.has_found_garbage;
         let own = Scope::RevokedEpochs(attempt, revoked.clone());
         self.reclaim_round(&mut state, own, Duration::ZERO).await?;
-        if !is_worth_a_try && self.outwait_silent_attempts(attempt).await {
+        // Waiting may take a whole lease. The next try may do without a full server, and so comes first.
+        if !is_first_try && self.outwait_silent_attempts(attempt).await {
             self.reclaim_all().await?;
         }
         Ok(())
