@@ -62,6 +62,7 @@ Both runs were made on 00117672 by someone who had written none of Sheaf, side b
 | `--heavy`, compressed, 170 s | 270873 | `segments`, `embedded-in-job`, `etcd` | 1,015 | 140 | 19: rows 20, 22 and 83 |
 
 None was a wrong byte, a lost checkpoint or a split outcome.
+`--heavy` as it is was not run, and the check was not repeated after the later fixes. Only two saves were seen to go in strands, two reads through relays, and no call through deputies.
 
 | what | whose fault |
 | --- | --- |
