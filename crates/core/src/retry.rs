@@ -13,7 +13,7 @@
 //! been back in touch for a while, and failures add no time meanwhile. The same holds for its own pause.
 //! But servers that it had seen to be out for longer than a cut may last stay out, whatever follows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::plan::Grant;
@@ -70,6 +70,13 @@ struct Limits {
     pause: Duration,
 }
 
+/// A time in which the servers fail the tasks of many aggregators.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct WideFailure {
+    lasted: Duration,
+    since_last: Duration,
+}
+
 /// Decides when one attempt is refused. All its steps share it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub struct RefusalClock {
@@ -93,6 +100,7 @@ pub struct RefusalClock {
     is_shortage_certain: bool,
     /// For how much longer the coordinator must be in touch before it may refuse.
     unsettled_for: Duration,
+    wide_failure: Option<WideFailure>,
 }
 
 impl RefusalClock {
@@ -125,6 +133,7 @@ impl RefusalClock {
         if !is_in_touch && self.unsettled_for.is_zero() {
             // It has taken this long to notice.
             self.failing.values_mut().for_each(|time| *time = time.saturating_sub(pause));
+            self.wide_failure.iter_mut().for_each(|it| it.lasted = it.lasted.saturating_sub(pause));
         }
         if !is_in_touch || elapsed > pause {
             self.unsettled_for = settling;
@@ -136,6 +145,12 @@ impl RefusalClock {
         let longest = failing.max(2 * one_try);
         self.since_failure = longest.min(self.since_failure + elapsed);
         self.since_progress = (longest + one_try).min(self.since_progress + elapsed);
+        if let Some(wide) = &mut self.wide_failure {
+            wide.lasted += elapsed;
+            wide.since_last += elapsed;
+        }
+        // Tasks were at work for some of so long a gap, so the next failure is other trouble.
+        self.wide_failure.take_if(|it| it.since_last > one_try);
     }
 
     /// Takes note of how the servers are now.
@@ -211,6 +226,17 @@ impl RefusalClock {
         }
         self.failing.entry(work).or_default();
         self.note_hurt();
+    }
+
+    /// Takes note of one more failure of a [`WideFailure`], and says whether that has lasted too long.
+    fn has_failed_widely(&mut self) -> bool {
+        let wide = self.wide_failure.get_or_insert_default();
+        wide.since_last = Duration::ZERO;
+        let stands_still = self.since_progress >= self.limits.one_try;
+        // Servers that are seen to be slow or out have their own limits.
+        let is_unseen = self.supply == Supply::Enough;
+        let is_believed = self.unsettled_for.is_zero();
+        wide.lasted >= self.limits.failing && stands_still && is_unseen && is_believed
     }
 
     fn note_hurt(&mut self) {
@@ -293,6 +319,10 @@ pub fn may_pass(error: &SheafError) -> bool {
 pub struct TaskTries {
     /// For each aggregator that has answered, how many of its latest answers were failures.
     failures_in_a_row: BTreeMap<usize, u8>,
+    /// The aggregators that the servers have failed since they last worked.
+    failed_by_servers: BTreeSet<usize>,
+    /// Whether those have been many since the last failure.
+    have_been_many: bool,
 }
 
 /// Any aggregator may fail once. One that has failed so often in a row is no longer waited for.
@@ -304,6 +334,13 @@ impl TaskTries {
     /// Takes note that `aggregator` has done a task, or has had no room for one.
     pub fn works(&mut self, aggregator: usize) {
         self.failures_in_a_row.insert(aggregator, 0);
+        self.failed_by_servers.remove(&aggregator);
+        self.have_been_many &= self.failed_by_servers.len() >= MANY_AGGREGATORS;
+    }
+
+    /// Takes note that `aggregator` is alive, and puts the failure that is noted next down to the servers.
+    pub fn blames_servers(&mut self, aggregator: usize) {
+        self.failed_by_servers.insert(aggregator);
     }
 
     /// Takes note that `grant` has failed, and says whether to go on. `running` are the other grants.
@@ -311,9 +348,10 @@ impl TaskTries {
         &mut self,
         grant: Grant,
         lack: Lack,
-        mut running: impl Iterator<Item = Grant>,
+        running: impl Iterator<Item = Grant>,
         clock: &mut RefusalClock,
     ) -> bool {
+        let running: Vec<Grant> = running.collect();
         let task = Work::Task(grant.task);
         let failures = self.failures_in_a_row.entry(grant.aggregator).or_default();
         let is_suspect = *failures > 0;
@@ -321,16 +359,39 @@ impl TaskTries {
         let is_excused = if lack != Lack::Service {
             false
         } else if is_suspect {
-            self.may_another_succeed(grant, running)
+            self.may_another_succeed(grant, running.iter().copied())
         } else if clock.failing.contains_key(&task) {
-            running.any(|other| other.task == grant.task && other.epoch < grant.epoch)
+            running.iter().any(|other| other.task == grant.task && other.epoch < grant.epoch)
         } else {
             // Neither had failed before, so this does not show that earlier trouble has lasted.
             clock.begin_failing(task);
             true
         };
         clock.note_hurt();
-        is_excused || clock.failed(task, lack)
+        let is_hopeless = self.is_hopeless(grant, lack, &running, clock);
+        (is_excused || clock.failed(task, lack)) && !is_hopeless
+    }
+
+    /// Tries that are slow to fail overlap, so that each would be excused by another for minutes.
+    /// That ends once the servers have long failed many aggregators, and no other one works.
+    fn is_hopeless(
+        &mut self,
+        failed: Grant,
+        lack: Lack,
+        running: &[Grant],
+        clock: &mut RefusalClock,
+    ) -> bool {
+        let are_many = lack == Lack::Service && self.failed_by_servers.len() >= MANY_AGGREGATORS;
+        let were_many = std::mem::replace(&mut self.have_been_many, are_many);
+        if !(were_many && are_many) {
+            clock.wide_failure = None;
+        }
+        let is_untried = |other: &Grant| !self.failures_in_a_row.contains_key(&other.aggregator);
+        are_many
+            && self.failed_by_servers.contains(&failed.aggregator)
+            && clock.has_failed_widely()
+            && self.failures_in_a_row.values().all(|count| *count > 0)
+            && !running.iter().any(is_untried)
     }
 
     fn may_another_succeed(&self, failed: Grant, mut running: impl Iterator<Item = Grant>) -> bool {

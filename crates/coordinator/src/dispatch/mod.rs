@@ -282,6 +282,9 @@ impl Dispatch<'_, '_> {
     fn may_go_on(&mut self, grant: Grant, error: &AggregatorError) -> bool {
         self.last_failed = Some(self.tasks[grant.task].task.clone());
         let status = error.clone().into_sheaf_error().status;
+        if matches!(error, AggregatorError::Failed(_)) {
+            self.tries.blames_servers(grant.aggregator);
+        }
         let running = self.schedule.running().copied();
         self.attempt.retry.task_failed(&mut self.tries, grant, status, running)
     }

@@ -318,3 +318,29 @@ fn progress_outweighs_a_shortage_unless_the_rest_cannot_take_a_save() {
     let supplies = [Supply::Lagging, Supply::Short, Supply::Crawling, Supply::TooFew];
     assert_eq!(supplies.map(ends_at), [None, None, Some(32), Some(32)]);
 }
+
+/// Aggregators 0 to 2 fail in turn, one every `gap` seconds, each beside an older try of `rival`.
+fn overlapping_tries_end_at(mut attempt: Attempt, gap: usize, rival: usize) -> Option<u64> {
+    attempt.ends_at((10..200).step_by(gap), |it, time| {
+        let aggregator = time as usize / gap % 3;
+        it.tries.blames_servers(aggregator);
+        it.task_fails(grant(0, aggregator, time), &[grant(0, rival, 0)])
+    })
+}
+
+#[test]
+fn hope_ends_when_the_servers_have_long_failed_many_aggregators() {
+    // The third aggregator fails at 18 s.
+    assert_eq!(overlapping_tries_end_at(attempt(), 4, 0), Some(42));
+    let cut_off = Attempt { out_of_touch: 30..200, ..attempt() };
+    assert_eq!(overlapping_tries_end_at(cut_off, 4, 0), None);
+    assert_eq!(overlapping_tries_end_at(attempt(), 20, 0), None);
+}
+
+#[test]
+fn many_failing_aggregators_leave_hope_in_one_that_has_not_failed() {
+    assert_eq!(overlapping_tries_end_at(attempt(), 4, 3), None);
+    let mut one_works = attempt();
+    one_works.task_succeeds(1, 3);
+    assert_eq!(overlapping_tries_end_at(one_works, 4, 0), None);
+}
