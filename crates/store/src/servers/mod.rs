@@ -169,7 +169,9 @@ impl Servers {
         } else if self.domains(is_out_or_crawls) > parity {
             Supply::Short
         } else if is_any_quick && cannot_save_without(&is_out_or_lags) {
-            Supply::Lagging
+            // A slow server earns a save many more tries. They are in vain if it cannot make up a quorum.
+            let takes_nothing = |id| is_out(id) || self.peers[&id].reports_failed_disk();
+            if cannot_save_without(&takes_nothing) { Supply::TooFew } else { Supply::Lagging }
         } else {
             Supply::Enough
         }

@@ -47,6 +47,8 @@ pub struct Remote {
     /// What it last said of [`Health::only_moves_stripes`](sheaf_core::message::server::Health::only_moves_stripes).
     only_moves_stripes: AtomicBool,
     pace: Mutex<Pace>,
+    /// Whether its last answer to a timed probe said that its disk has failed.
+    reports_failed_disk: AtomicBool,
     /// When the timed probe began that is under way, if one is.
     timed_since: Mutex<Option<Duration>>,
     /// When a request last failed because its connection broke or was refused.
@@ -80,6 +82,7 @@ impl Remote {
             is_monitored: AtomicBool::new(false),
             only_moves_stripes: AtomicBool::new(false),
             pace: Mutex::default(),
+            reports_failed_disk: AtomicBool::new(false),
             timed_since: Mutex::default(),
             broken_at: Mutex::default(),
             away_since: Mutex::default(),
@@ -322,6 +325,11 @@ impl Remote {
         *self.pace.lock()
     }
 
+    /// As of the last timed probe, so that a disk which is mended during a call stops counting.
+    pub(super) fn reports_failed_disk(&self) -> bool {
+        self.reports_failed_disk.load(SeqCst)
+    }
+
     /// Probes the server in the background to learn its pace and its stall, unless that is under way.
     pub(super) fn time_a_probe(self: &Arc<Self>) {
         let now = self.host.now();
@@ -352,6 +360,7 @@ impl Remote {
         let asked = self.host.now();
         if let Ok(health) = self.bypass.call(&Probe).await {
             self.note_stall(health.disk_stall);
+            self.reports_failed_disk.store(health.disk_failure.is_some(), SeqCst);
             let now = self.host.now();
             self.pace.lock().note_answer(now - asked, now, &self.cluster);
         }
@@ -436,12 +445,14 @@ impl Drop for MonitorOnDrop<'_> {
 
 #[cfg(test)]
 mod tests {
-    use sheaf_core::message::server::{Health, Seal};
+    use sheaf_core::message::server::{ExpectServer, Health, Seal};
+    use sheaf_core::retry::Supply;
     use sheaf_core::testing::cluster;
     use sheaf_net::testing::TestMachine;
     use sheaf_net::{Address, Incoming, Router};
 
     use super::*;
+    use crate::Servers;
 
     const MINUTE: Duration = Duration::from_secs(60);
     const SPENT: Duration = Duration::from_secs(700);
@@ -488,5 +499,36 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_long_save_waits_for_a_disk_that_works_through_its_queue() {
         assert!(wait_for_a_seal(Duration::from_millis(100)).await >= SPENT);
+    }
+
+    /// Of five servers, 1 is down and 3 lags. Server 0 answers promptly, with this `health`.
+    async fn supply_beside_a_slow_server(health: Health) -> Supply {
+        let host = Host::new(TestMachine::new(1));
+        for id in [0, 2, 3, 4] {
+            let health = if id == 0 { health.clone() } else { Health::default() };
+            let delay = Duration::from_millis(if id == 3 { 1900 } else { 0 });
+            let service = Router::new(Arc::new(health))
+                .on(|_, _: Incoming<ExpectServer>| std::future::ready(Ok(())))
+                .on(move |health, _: Incoming<Probe>| {
+                    tokio::time::sleep(delay).map(move |()| Health::clone(&health))
+                })
+                .build();
+            let listener = host.listen(&Address::Network(format!("s{id}:1"))).unwrap();
+            let own = host.clone();
+            tokio::spawn(async move { sheaf_net::serve(&own, listener, service, MINUTE).await });
+        }
+        let servers = Servers::new(&host, &Arc::new(Cluster { parity: 1, ..cluster(5, 0) }), 0, 1);
+        for _ in 0..10 {
+            servers.probe_all();
+            host.sleep(Duration::from_secs(1)).await;
+        }
+        servers.supply()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_server_is_not_waited_for_if_a_failed_disk_leaves_no_quorum_anyway() {
+        assert_eq!(supply_beside_a_slow_server(Health::default()).await, Supply::Lagging);
+        let failed = Health { disk_failure: Some("it broke".into()), ..Health::default() };
+        assert_eq!(supply_beside_a_slow_server(failed).await, Supply::TooFew);
     }
 }
