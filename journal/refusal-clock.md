@@ -20,6 +20,7 @@ and the simulator's suite passed only on the seeds that it happened to use. Two 
 | `old-racks` 861 and 5101202, `racks` 5101750 | A crawling server let some work through, and each success started the clock again |
 | `old-racks` 3942 | A server with a hung disk was paused. Its own count of the stall left the pause out, so nothing failed for over 60 s |
 | `old-racks` 2860 | The simulator was wrong. A server came back with a change that only it had, after the last `sheaf recover`, and the simulated operator waited for the jobs that waited for it |
+| `old-racks` 1178, on later code | As 2860, but between two rollbacks: the second waited for a moment in some call, and no call could begin. The operator now recovers there too |
 | `old-racks` 7281 | The simulator was wrong. A save that had sent its commit waited for a quorum, as promise 7 allows. The check allowed that only if it ended in a conflict, and not if a restored catalog had forgotten it |
 
 ## The rule

@@ -27,6 +27,16 @@ use crate::times::{SECOND, START_UP};
 use crate::world::{Condition, Process, Site, Trigger, World, plain_cluster};
 use crate::{Promise, Scenario};
 
+/// How long a rollback waits for its moment before the operator looks at why the jobs are stuck.
+const PATIENCE: Duration = Duration::from_secs(600);
+
+/// What a rollback needs in order to wait for its moment.
+struct Round<'a> {
+    jobs_are_over: &'a Watched<bool>,
+    /// When the rollback before this one began.
+    previous_began: Option<Duration>,
+}
+
 /// `drawn`, with so few servers that two quorums may share no more of them than parity covers.
 pub fn small_cluster(rng: &SharedRng, drawn: &Cluster) -> Cluster {
     let (servers, parity) = rng.pick(&[(3, 1), (3, 1), (3, 1), (4, 1), (5, 2), (6, 2)]);
@@ -51,19 +61,21 @@ pub async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
     };
     let rollbacks = async {
         let mut last_began = world.now();
-        for _ in 0..world.rng.within(1..=3) {
+        for number in 0..world.rng.within(1..=3) {
+            let previous_began = (number > 0).then_some(last_began);
+            let round = Round { jobs_are_over: &jobs_are_over, previous_began };
             last_began = world.now();
             match scenario {
-                Scenario::Partition => rollback_in_partition(world, host, &jobs_are_over).await,
+                Scenario::Partition => rollback_in_partition(world, host, &round).await,
                 Scenario::OldDisk => {
                     let roles = Roles::of_servers(world);
-                    rollback_with_old_disks(world, host, roles, &jobs_are_over).await;
+                    rollback_with_old_disks(world, host, roles, &round).await;
                 }
                 Scenario::OldRacks => {
                     let roles = Roles::of_racks(world);
-                    rollback_with_old_disks(world, host, roles, &jobs_are_over).await;
+                    rollback_with_old_disks(world, host, roles, &round).await;
                 }
-                _ => back_up_and_roll_back(world, host, &jobs_are_over).await,
+                _ => back_up_and_roll_back(world, host, &round).await,
             }
             // It may fail, but must not take what the running jobs need.
             if world.rng.one_in(2) {
@@ -136,11 +148,11 @@ async fn go_back(world: &World, host: &Host, file: &File) {
     }
 }
 
-async fn back_up_and_roll_back(world: &Arc<World>, host: &Host, jobs_are_over: &Watched<bool>) {
+async fn back_up_and_roll_back(world: &Arc<World>, host: &Host, round: &Round<'_>) {
     let rng = &world.rng;
-    some_moment(world, jobs_are_over).await;
+    some_moment(world, host, round).await;
     let backup = if rng.one_in(4) { Vec::new() } else { world.records.back_up() };
-    let process = some_moment(world, jobs_are_over).await;
+    let process = some_moment(world, host, round).await;
     let restore = async {
         host.sleep(rng.time(rng.pick(&[SECOND / 1000, SECOND / 10, 3 * SECOND]))).await;
         roll_back(world, host, &backup).await;
@@ -150,12 +162,12 @@ async fn back_up_and_roll_back(world: &Arc<World>, host: &Host, jobs_are_over: &
 
 /// Some servers miss all changes for a while. Then the catalog loses those changes, and at that
 /// moment the servers that have them are cut off instead.
-async fn rollback_in_partition(world: &Arc<World>, host: &Host, jobs_are_over: &Watched<bool>) {
+async fn rollback_in_partition(world: &Arc<World>, host: &Host, round: &Round<'_>) {
     let (rng, mut servers) = (&world.rng, world.servers());
     rng.shuffle(&mut servers);
     let (lagging, current) = servers.split_at(rng.below(servers.len()));
     let some_time = || rng.time(rng.pick(&[SECOND, 15 * SECOND, 60 * SECOND]));
-    some_moment(world, jobs_are_over).await;
+    some_moment(world, host, round).await;
     let backup = if rng.one_in(4) { Vec::new() } else { world.records.back_up() };
     isolate(world, lagging, some_time()).await;
     tokio::join!(biased; isolate(world, current, some_time()), roll_back(world, host, &backup));
@@ -201,12 +213,7 @@ impl Roles {
 
 /// As [`rollback_in_partition`], perhaps from the cluster's very start. But some of the servers that
 /// have the changes lose them together with the catalog, and are not cut off.
-async fn rollback_with_old_disks(
-    world: &Arc<World>,
-    host: &Host,
-    roles: Roles,
-    jobs_are_over: &Watched<bool>,
-) {
+async fn rollback_with_old_disks(world: &Arc<World>, host: &Host, roles: Roles, round: &Round<'_>) {
     let Roles { lagging, old_disks, current } = &roles;
     let rng = &world.rng;
     let parity = usize::from(world.cluster.parity);
@@ -214,7 +221,7 @@ async fn rollback_with_old_disks(
     match rng.below(4) {
         0 => {}
         1 => host.sleep(rng.time(SECOND)).await,
-        _ => _ = some_moment(world, jobs_are_over).await,
+        _ => _ = some_moment(world, host, round).await,
     }
     let backup = if rng.one_in(4) { Vec::new() } else { world.records.back_up() };
     let back_up = |site: &Site| match *site {
@@ -262,7 +269,7 @@ async fn roll_back(world: &World, host: &Host, backup: &[Swap]) {
 }
 
 /// Waits for a moment in some call, and gives the process that has reached it.
-async fn some_moment(world: &World, jobs_are_over: &Watched<bool>) -> Option<Arc<Process>> {
+async fn some_moment(world: &World, host: &Host, round: &Round<'_>) -> Option<Arc<Process>> {
     let rng = &world.rng;
     let steps = [Step::Opened, Step::Confirmed, Step::Confirmed, Step::Decided, Step::Reclaiming];
     let (trigger, skip) = match rng.below(4) {
@@ -272,8 +279,25 @@ async fn some_moment(world: &World, jobs_are_over: &Watched<bool>) -> Option<Arc
     };
     tokio::select! {
         biased;
-        () = jobs_are_over.wait_until(|over| *over) => None,
+        () = round.jobs_are_over.wait_until(|over| *over) => None,
         process = world.triggers.wait_for(trigger, skip) => process,
+        // No moment comes while the jobs wait for the operator.
+        () = until_stopped_by_return(world, host, round) => {
+            while_outdated(world, recover(world, host)).await;
+            None
+        }
+    }
+}
+
+/// Waits until a server that was away during the previous rollback has long had the catalog refused.
+/// It looks from outside the world, since a request would change the course of every run.
+async fn until_stopped_by_return(world: &World, host: &Host, round: &Round<'_>) {
+    loop {
+        world.sleep(PATIENCE).await;
+        let was_out = |began| world.fault_log.was_any_server_out(began);
+        if round.previous_began.is_some_and(was_out) && world.is_catalog_outdated(host) {
+            return world.count("second recoveries between rollbacks");
+        }
     }
 }
 

@@ -55,6 +55,12 @@ impl Records {
 }
 
 impl World {
+    /// Whether the catalog is marked as outdated, seen from outside the world.
+    pub fn is_catalog_outdated(&self, host: &Host) -> bool {
+        let policy = Ledger::new(host, self.records.memory()).peek_policy().now_or_never();
+        matches!(policy, Some(Err(CatalogError::Outdated(_))))
+    }
+
     /// What the catalog holds, seen from outside the world. It may be marked as outdated only while
     /// the model ignores it, and then seems empty.
     pub fn snapshot(&self, host: &Host) -> Snapshot {
