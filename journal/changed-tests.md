@@ -442,6 +442,8 @@ The second reader read the diffs and the code, and put no bug back.
 | the times in `core/retry/tests.rs` | 32 and 33 s for 40 and 41, since the limit moved | not read |
 | `busy_jobs_starve_a_very_distant_one`, `recovery_of_many_files_fails_on_etcd` | they run alone, with the same limits | accepted. A distant job does wait longer beside slow neighbours |
 | `dead_jobs_save_fills_the_disks_for_its_restart` | it waits until its fault has fired | accepted |
+| the simulated operator of `recovery`, `partition`, `old-disk` and `old-racks` | it also recovers between two rollbacks, after 600 s, if a returning server has stopped the catalog | read at the merge: no check, limit or seed changed |
+| the coverage list of `folder-regrid` | it names the fault `CutFromNodes`, as the scenario does | not read |
 
 Of 24 rows of [one-checker.md](one-checker.md) that were compared with the deleted reviews, three name the wrong test. `gathering` is closest to `sheaf chaos`,
 `lost_write` to `failed_nonblocking_write_is_committed_by_another`, and `stuck_lock` to `paths/failed_unlock_stalls_the_job`.

@@ -71,6 +71,12 @@ The changes within a row were not measured apart.
 | never giving a failed task to an aggregator that has failed | It changes the schedule of every save, to simplify a rare case |
 | excusing known failures by their circumstances until they are fixed | It would hide new ones in the same circumstances |
 
+## Two later additions
+
+- `retiring` 1903: tries that were slow to fail overlapped, and each excused the other. `TaskTries::is_hopeless` ends that once the servers have failed three aggregators for 24 s
+  and no other works. The model does not cover this rule.
+- `jobs` 20321: a slow server earned a save more tries although a failed disk and a lost server left no quorum. The supply now counts failed disks there.
+
 ## Limits
 
 - The model has ticks of 4 s, up to three aggregators and one fault at a time. It leaves out steps, rounds and lack of space, which have unit tests.
