@@ -127,3 +127,9 @@ are not all the handshake's, and they are paid once: about 0.2 s on a node of Ci
   The second case was added for that reason.
 - That a band with many owners is interleaved. With 4,096 nodes whose bytes lay side by side, scattering took 63 processor s a GB against 26 by ranges,
   and gained nothing. What counts now is how many segments meet one offset.
+
+## Hulls are not enough
+
+On [64 real nodes](rehearsal.md), Cirrus-9 in order took 189 s scattered and 81 s by ranges. Every node has bytes of every variable, so all hulls overlap,
+but a node has 6.6 MB in each window that it meets. The root now reads three indexes first, and scatters only if a segment has less than a sixteenth of each.
+That choice has not been timed on machines. Shuffled, the slivers are 480 KB, and 236 KB at full size, and are still scattered. Ranges may be faster there too.

@@ -197,6 +197,28 @@ impl Job {
     }
 }
 
+#[test]
+fn cirrus_is_read_by_ranges_in_order_and_scattered_when_shuffled() {
+    use clap::Parser;
+    for (ranks, bytes) in [(1024, "500GB"), (8192, "4TB")] {
+        for (placement, is_thick) in [("ordered", true), ("shuffled", false)] {
+            let nodes = ranks / 16;
+            let options = format!(
+                "scale --ranks {ranks} --nodes {nodes} --bytes {bytes} --placement {placement}"
+            );
+            let job = crate::Args::parse_from(options.split(' ')).job;
+            let mut pieces = Vec::new();
+            job.tables(nodes / 3, &job.places()).for_each(|(_, it)| pieces.extend(it.ranges()));
+            pieces.sort_unstable();
+            let cluster = job.cluster();
+            let mut slivers = sheaf_core::scatter::Slivers::default();
+            slivers.add(&cluster, pieces.into_iter());
+            println!("{options}: {slivers:?}");
+            assert_eq!(slivers.are_thick(&cluster), is_thick, "{options}: {slivers:?}");
+        }
+    }
+}
+
 /// One node's lists, cut to `cell`, unless it has nothing there.
 fn lists_within(tables: &[(Rank, Table)], cell: ByteRange) -> Option<NodeLists> {
     let mut lists = None;

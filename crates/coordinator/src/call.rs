@@ -1,20 +1,22 @@
 //! One collective call, once every rank has entered it: open, plan, transfer, make durable, commit.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::try_join;
+use futures::future::{join_all, try_join};
 use sheaf_core::arrays::{Contents, Inventory, SavedReplicas};
 use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
 use sheaf_core::folder::Format;
-use sheaf_core::image::{Manifest, Root};
+use sheaf_core::image::{Manifest, Root, Segment};
 use sheaf_core::layers::stack;
 use sheaf_core::message::aggregator::{Done, Task};
 use sheaf_core::message::post::Pass;
 use sheaf_core::numbers::is_out_of_service;
 use sheaf_core::plan::Domains;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
+use sheaf_core::scatter::{self, Slivers};
 use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
 use sheaf_core::{
     AttemptId, ByteRange, Checkpoint, FileName, Outcome, Phases, Report, SheafError, Status,
@@ -299,7 +301,10 @@ impl<'a> RunningCall<'a> {
         let image = self.attempt.manifest(&kept.root).await?;
         // The read may be running again after a repair. Each earlier pass has used up an epoch.
         let first_pass = Pass(self.attempt.last_epoch.0 + 1);
-        let passes = self.planner().load(summary.sketch, kept.size, image, first_pass).await;
+        let is_thick =
+            has_thick_slivers(&self.attempt.context, &kept.root, scatter::samples(&image));
+        let passes =
+            self.planner().load(summary.sketch, kept.size, image, first_pass, is_thick).await;
         let is_scattered = |planned: &PlannedTask| matches!(*planned.task, Task::Scatter(..));
         if passes.iter().any(|pass| pass.tasks.iter().any(is_scattered)) {
             // Nodes that get no task may still have to relay, or to keep a page.
@@ -348,4 +353,18 @@ impl<'a> RunningCall<'a> {
         let now = self.attempt.context.host.now();
         now - std::mem::replace(&mut self.phase_began, now)
     }
+}
+
+/// Whether the indexes of the `samples` show that few writers share a window. This only chooses between
+/// two right plans, so an index that is damaged or late is left out, and left to the tasks to report.
+async fn has_thick_slivers(context: &Context, root: &Root, samples: Vec<Arc<Segment>>) -> bool {
+    let Context { host, cluster, .. } = context;
+    let reader = context.reader(root);
+    let limit = timeouts::link_silence(cluster);
+    let reads: Vec<_> = samples.iter().map(|it| host.timeout(limit, reader.entries(it))).collect();
+    let mut slivers = Slivers::default();
+    for entries in join_all(reads).await.into_iter().flatten().flatten() {
+        slivers.add(cluster, entries.iter().flat_map(|entry| entry.extents.iter()));
+    }
+    slivers.are_thick(cluster)
 }

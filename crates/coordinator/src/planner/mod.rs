@@ -127,13 +127,14 @@ impl Planner<'_> {
     }
 
     /// Plans a read of `image`, which has `size` bytes. No pass of the call may have had a number from
-    /// `first_pass` on.
+    /// `first_pass` on. `has_thick_slivers` reads from storage, and is awaited only if the plan depends on it.
     pub async fn load(
         &self,
         sketch: Sketch,
         size: u64,
         image: Manifest,
         first_pass: Pass,
+        has_thick_slivers: impl Future<Output = bool>,
     ) -> Vec<LoadPass> {
         let image = image.without_parts();
         let in_one_pass = |tasks| vec![LoadPass { tasks, moves: Moves::All }];
@@ -144,6 +145,7 @@ impl Planner<'_> {
         if matches!(self.domains, Domains::Local | Domains::Gather)
             && self.tree.has_memory_to_scatter()
             && scatter::suits(self.cluster, &image, &cells)
+            && !has_thick_slivers.await
             && let Some(passes) = self.scatter(&image, &cells, first_pass).await
         {
             return passes;

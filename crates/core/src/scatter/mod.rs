@@ -13,6 +13,7 @@
 mod groups;
 mod pages;
 mod passes;
+mod slivers;
 #[cfg(test)]
 mod tests;
 mod wants;
@@ -20,4 +21,5 @@ mod wants;
 pub use groups::{Groups, straight_peers};
 pub use pages::{KEEPERS, Page, Pages, most_pieces};
 pub use passes::{Painting, ScatterPlan, parts_of_crowded, plan, suits};
+pub use slivers::{Slivers, samples};
 pub use wants::{PIECE_BYTES, PageMerge, PageWants};
