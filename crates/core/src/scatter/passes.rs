@@ -22,8 +22,13 @@ const STRIPE_PER_PIECE_AT_LEAST: u64 = 64;
 const TINY_PIECES_IN_STRIPE: u64 = 4096;
 /// The most parts into which cells are cut at once, which bounds the coordinator's memory.
 const MAX_PARTS: u64 = 1 << 17;
-/// Tasks for each aggregator in a large pass. More balance better, and less is lost with each.
-const TASKS_PER_AGGREGATOR: u64 = 4;
+/// The fewest tasks for each aggregator in a large pass.
+const LEAST_TASKS: u64 = 4;
+/// And the most. A pass ends with its last task, and the others' nodes are idle for about as long as that takes.
+const MOST_TASKS: u64 = 32;
+/// There are more than the fewest only while all rounds together have no more than this, which the
+/// coordinator holds at once.
+const TASKS_IN_ALL: u64 = 1 << 15;
 /// No segment is cut into parts of fewer groups than this.
 const LEAST_GROUPS: u64 = 4;
 /// The most segments in a task, so that it fits in a message.
@@ -95,13 +100,16 @@ pub fn plan(
     let pages = paginate(cluster, nodes, cells)?;
     let oldest = image.layers.last()?;
     let needs_clearing = !is_dense(oldest, pages.first()?.range.cover(pages.last()?.range));
+    let rounds = pages.len().div_ceil(nodes.max(1)) as u64;
+    let aggregators = cluster.aggregators.len().max(1) as u64;
+    let tasks_each = (TASKS_IN_ALL / rounds / aggregators).clamp(LEAST_TASKS, MOST_TASKS);
     let mut paintings = Vec::new();
     // A node has memory for few pages, so all layers are read within some before the next are merged.
     for round in pages.chunks(nodes.max(1)) {
         let pages = Pages::new(round.iter().map(Counted::page).collect());
         let mut bytes = (!needs_clearing).then(|| round.iter().map(|page| page.bytes).sum());
         for layer in image.layers.iter().rev() {
-            let tasks = share_out(cluster, layer, &pages);
+            let tasks = share_out(cluster, layer, &pages, tasks_each);
             paintings.push(Painting { pages: pages.clone(), tasks, bytes: bytes.take() });
         }
     }
@@ -173,15 +181,16 @@ fn paginate(
     Some(pages)
 }
 
-/// The tasks that read `layer` within `pages`.
-fn share_out(cluster: &Cluster, layer: &[Band], pages: &Pages) -> Vec<Band> {
+/// The tasks that read `layer` within `pages`: about `tasks_each` for each aggregator, if it is large.
+fn share_out(cluster: &Cluster, layer: &[Band], pages: &Pages, tasks_each: u64) -> Vec<Band> {
     let is_needed = |member: &Member| pages.meeting(member.segment.hull).iter().next().is_some();
     let bands: Vec<_> =
         bands_within(layer, pages.hull()).filter_map(|band| band.select(is_needed)).collect();
     let total: u64 = bands.iter().map(Band::estimated_bytes).sum();
     let share = total / cluster.aggregators.len().max(1) as u64;
-    let longest = share.max(LEAST_GROUPS * cluster.group_bytes());
-    let bundles = bands.iter().flat_map(|band| bundle(band, share / TASKS_PER_AGGREGATOR));
+    let longest = (share / tasks_each).max(LEAST_GROUPS * cluster.group_bytes());
+    let enough = longest.min(share / LEAST_TASKS);
+    let bundles = bands.iter().flat_map(|band| bundle(band, enough));
     bundles.flat_map(|band| split(&band, longest)).collect()
 }
 
@@ -206,7 +215,7 @@ fn bundle(band: &Band, enough: u64) -> Vec<Band> {
     bundles.into_iter().filter_map(to_band).collect()
 }
 
-/// Cuts `band` by ranges if it has several times `longest` bytes, as when few nodes saved what many read.
+/// Cuts `band` by ranges if it has several times `longest` bytes.
 fn split(band: &Band, longest: u64) -> Vec<Band> {
     let count = (band.estimated_bytes() / longest).max(1);
     equal_parts(band.hull(), count).filter_map(|part| band.cut_to(part)).collect()
