@@ -25,6 +25,9 @@ use self::outbox::{Leg, Outbox};
 pub use self::receiving::Office;
 use crate::nodes::Nodes;
 
+/// Once large shares of so many stripes have been relayed to a node, a link of its own pays for itself.
+const STRIPES_FOR_LINK: u64 = 4;
+
 /// The nodes of a run, and the number of the one that a post is on, unless it is a separate aggregator's.
 type Run = (Arc<Nodes>, Option<NodeId>);
 
@@ -40,6 +43,8 @@ pub struct Post {
     outbox: Outbox,
     /// The nodes to which large letters go straight. They stay the same, since each costs a link.
     partners: Mutex<BTreeSet<NodeId>>,
+    /// The bytes in large shares for each node, so far.
+    large_shares: Mutex<BTreeMap<NodeId, u64>>,
     detours: Mutex<Detours>,
 }
 
@@ -108,6 +113,7 @@ impl Post {
             run: Mutex::new(run),
             outbox: Outbox::default(),
             partners: Mutex::default(),
+            large_shares: Mutex::default(),
             detours: Mutex::default(),
         })
     }
@@ -135,13 +141,18 @@ impl Post {
     }
 
     /// Notes that one window has so many `bytes` for `node`. A relay would add nothing to a message that
-    /// is large already, so they go straight if there is a link to spare.
+    /// is large already, so they go straight if there is a link to spare, or once they have earned one.
     pub fn note_share(&self, node: NodeId, bytes: u64) {
-        if bytes >= self.most_bulk() / 4 {
-            let mut partners = self.partners.lock();
-            if partners.len() < self.straight_peers {
-                partners.insert(node);
-            }
+        if bytes < self.most_bulk() / 8 {
+            return;
+        }
+        let mut large_shares = self.large_shares.lock();
+        let sum = large_shares.entry(node).or_default();
+        *sum = sum.saturating_add(bytes);
+        let mut partners = self.partners.lock();
+        let has_spare_link = bytes >= self.most_bulk() / 4 && partners.len() < self.straight_peers;
+        if has_spare_link || *sum >= STRIPES_FOR_LINK * self.stripe {
+            partners.insert(node);
         }
     }
 

@@ -37,11 +37,11 @@ pub enum Leg {
 }
 
 impl Leg {
-    /// To how many nodes at once letters of one kind may be on their way. That is 16 in all.
+    /// To how many nodes at once letters of one kind may be on their way.
     fn turns(self) -> usize {
         match self {
             Self::ToRelay | Self::InGroup => 6,
-            Self::Straight => 4,
+            Self::Straight => 12,
             Self::FromOutside => 16,
         }
     }
