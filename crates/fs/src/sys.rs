@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::fd::AsRawFd;
+use std::ptr::null_mut;
 
 use libc::c_int;
 use nix::errno::Errno;
@@ -107,4 +108,30 @@ pub fn write_from(
     let written =
         unsafe { libc::pwrite64(file.as_raw_fd(), address.cast(), length, offset.cast_signed()) };
     Errno::result(written).map(isize::cast_unsigned)
+}
+
+/// Copies `bytes` into a mapping of `file` at `offset`, and says whether all of them have arrived.
+///
+/// The kernel makes the copy. So a page that cannot be had is an error, where a store would raise `SIGBUS`.
+pub fn write_through_mapping(file: &File, offset: u64, bytes: &[u8]) -> bool {
+    // This is whole pages on every machine.
+    const ALIGNMENT: usize = 64 << 10;
+    let skipped = offset as usize % ALIGNMENT;
+    let length = skipped + bytes.len();
+    let start = (offset - skipped as u64).cast_signed();
+    let access = libc::PROT_READ | libc::PROT_WRITE;
+    // SAFETY: The mapping is new, only the kernel touches it, and it is unmapped before this returns. The
+    // kernel only reads `bytes`.
+    unsafe {
+        let mapping =
+            libc::mmap(null_mut(), length, access, libc::MAP_SHARED, file.as_raw_fd(), start);
+        if mapping == libc::MAP_FAILED {
+            return false;
+        }
+        let to = libc::iovec { iov_base: mapping.byte_add(skipped), iov_len: bytes.len() };
+        let from = libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
+        let copied = libc::process_vm_readv(libc::getpid(), &to, 1, &from, 1, 0);
+        libc::munmap(mapping, length);
+        copied == bytes.len().cast_signed()
+    }
 }

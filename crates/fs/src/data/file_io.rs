@@ -16,13 +16,14 @@ use std::sync::Weak;
 
 use bytes::Bytes;
 use nix::errno::Errno;
-use nix::sys::statfs::{EXT4_SUPER_MAGIC, FsType, XFS_SUPER_MAGIC};
+use nix::sys::statfs::{EXT4_SUPER_MAGIC, FsType, TMPFS_MAGIC, XFS_SUPER_MAGIC};
 use nix::sys::uio::pwritev;
 use rustix::fs::{OFlags, StatxFlags};
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 use sheaf_net::Buffer;
 
+use super::mapped;
 use crate::names::beneath::{Dir, FILE_MODE};
 use crate::names::client_cache::ClientCache;
 use crate::names::marks;
@@ -50,6 +51,8 @@ pub struct FileIo {
     direct: Option<File>,
     /// The size of the smallest hole that must stay one.
     block: u64,
+    /// Up to here it may be written [through a mapping](mapped).
+    mappable: u64,
     read_back: ReadBack,
 }
 
@@ -112,9 +115,10 @@ impl FileIo {
         let read_back = ReadBack::new(cache.is_lustre(&parent))?;
         let reads_back = mode != OpenMode::Read && read_back.is_needed();
         let prefers_direct = PREFER_DIRECT.contains(&cache.type_of(&parent)?);
+        let is_shared_memory = mode == OpenMode::Write && cache.type_of(&parent)? == TMPFS_MAGIC;
         let access = match mode {
             OpenMode::Read => OFlags::RDONLY,
-            _ if reads_back => OFlags::RDWR,
+            _ if reads_back || is_shared_memory => OFlags::RDWR,
             _ => OFlags::WRONLY,
         };
         let (cached, found) = if mode == OpenMode::Create {
@@ -129,10 +133,10 @@ impl FileIo {
             OpenMode::CreateShared => check_only_name(dir, path, found.ino())?,
             _ => {}
         }
-        if reads_back {
-            // An image that seems to have been read by another program is copied, which only takes time.
-            rustix::fs::fcntl_setfl(&cached, OFlags::NOATIME).ok();
-        }
+        // An image that seems to have been read by another program is copied, which only takes time.
+        let leaves_no_trace = (reads_back || is_shared_memory)
+            && rustix::fs::fcntl_setfl(&cached, OFlags::NOATIME).is_ok();
+        let mappable = if is_shared_memory && leaves_no_trace { found.len() } else { 0 };
         let open_direct = || {
             let (direct, again) = dir.open_file(path, access | OFlags::DIRECT).ok()?;
             // The name may have been given to another file between the two calls.
@@ -140,7 +144,7 @@ impl FileIo {
         };
         let direct = prefers_direct.then(open_direct).flatten();
         let block = found.blksize().clamp(1, LARGEST_BLOCK);
-        Ok(Self { cached, direct, block, read_back })
+        Ok(Self { cached, direct, block, mappable, read_back })
     }
 
     pub fn bypasses_cache(&self) -> bool {
@@ -201,6 +205,9 @@ impl FileIo {
     }
 
     fn write_one(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if bytes.len() >= LEAST_DIRECT && offset + bytes.len() as u64 <= self.mappable {
+            return mapped::write(&self.cached, offset, bytes);
+        }
         let (file, length) = self.choose(bytes, offset);
         file.write_all_at(&bytes[..length], offset)?;
         self.cached.write_all_at(&bytes[length..], offset + length as u64)

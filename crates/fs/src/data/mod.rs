@@ -4,6 +4,7 @@ pub mod checked_file;
 pub mod file_io;
 pub mod layout;
 pub mod leases;
+mod mapped;
 pub mod readers;
 pub mod shared_writes;
 pub mod write_turn;
