@@ -70,7 +70,8 @@ impl<'a> Repairer<'a> {
 
     /// Whether the last round showed this server's cluster file to be out of date.
     pub fn has_old_cluster_file(&self) -> bool {
-        self.degraded.files.values().any(|file| self.unlisted(&file.servers).is_some())
+        let mut files = self.degraded.files.iter();
+        files.any(|(name, file)| check_listed(&self.client.context, name, file.servers.iter().copied()).is_err())
             || self.client.context.servers.any_misidentified()
             // Once may be only because a new file is on its way to all hosts.
             || self.times_outvoted > 1
@@ -104,11 +105,6 @@ impl<'a> Repairer<'a> {
         let Context { host, cluster, .. } = &self.client.context;
         let limit = timeouts::maintenance_tick(cluster) * STUCK_TICKS;
         self.stuck_since.is_some_and(|since| host.now() >= since + limit)
-    }
-
-    /// One of `servers` that this server's cluster file does not have.
-    fn unlisted(&self, servers: &BTreeSet<ServerId>) -> Option<ServerId> {
-        servers.iter().copied().find(|it| self.client.context.cluster.server(*it).is_none())
     }
 
     /// Checks the files that may have gained or lost redundancy, and gives their names.
@@ -165,13 +161,7 @@ impl<'a> Repairer<'a> {
     /// Says whether anything was mended.
     async fn repair_file(&self, client: &StoreClient, name: &FileName) -> Result<bool, SheafError> {
         let servers = &self.degraded.files[name].servers;
-        // A server that the cluster file lacks is not lost: that file may be out of date.
-        if let Some(server) = self.unlisted(servers) {
-            return Err(Status::Invalid.because(format!(
-                "{name} has parts on server {server}, which is not in this host's cluster file. \
-                 Bring the file up to date; if the server is gone for good, list it as retired"
-            )));
-        }
+        check_listed(&self.client.context, name, servers.iter().copied())?;
         tracing::info!(event = "degraded", file = %name, ?servers, "repairing");
         let mut has_mended = false;
         // A checkpoint that is passed over because the file has changed is left for the next round.
@@ -189,6 +179,22 @@ impl<'a> Repairer<'a> {
             done = count - left.len();
         }
     }
+}
+
+/// Fails if a file has parts on a server that this host's cluster file lacks. Such a server is not
+/// lost: the cluster file may be out of date.
+fn check_listed(
+    context: &Context,
+    name: &FileName,
+    mut servers: impl Iterator<Item = ServerId>,
+) -> Result<(), SheafError> {
+    let Some(server) = servers.find(|it| context.cluster.server(*it).is_none()) else {
+        return Ok(());
+    };
+    Err(Status::Invalid.because(format!(
+        "{name} has parts on server {server}, which is not in this host's cluster file. \
+         Bring the file up to date; if the server is gone for good, list it as retired"
+    )))
 }
 
 /// Takes one batch of checkpoints from the front of `holds`, and repairs them.
@@ -209,6 +215,11 @@ async fn rebuild_and_commit(
             let reader = attempt.context.reader(&held.root);
             match try_join(reader.manifest(&held.root), reader.list(&held.root)).await {
                 Ok((manifest, list)) => {
+                    // The check before this repair may have been unable to read the manifest.
+                    let segments = manifest.segments();
+                    let parts = segments.values().flat_map(|segment| &segment.parts);
+                    let servers = parts.chain(&held.root.parts).map(|part| part.server);
+                    check_listed(attempt.context, name, servers)?;
                     readable.push(held);
                     manifests.push(manifest, list.len());
                     attempt.lists.push(list);
