@@ -447,3 +447,10 @@ The second reader read the diffs and the code, and put no bug back.
 
 Of 24 rows of [one-checker.md](one-checker.md) that were compared with the deleted reviews, three name the wrong test. `gathering` is closest to `sheaf chaos`,
 `lost_write` to `failed_nonblocking_write_is_committed_by_another`, and `stuck_lock` to `paths/failed_unlock_stalls_the_job`.
+
+## Two scripts that waited for others' syncs
+
+| test | change | verdict of the second reader |
+| --- | --- | --- |
+| `open_beside_another_threads_close_fails` | it runs alone, with the same limit. It makes about 5,000 syncs, one after another: 21 s in memory, 50 s on a busy disk, and over 100 s beside Ceph's tests | not read |
+| `etcd_outgrows_the_reserve` | it must hold now. Its loop device has no barriers | not read |

@@ -14,7 +14,8 @@ disk = SCRATCH / "disk"
 disk.mkdir()
 run("truncate", "-s", "11G", SCRATCH / "image")
 run("mkfs.ext4", "-q", "-m0", SCRATCH / "image")
-run("mount", "-o", "loop", SCRATCH / "image", disk)
+# Only room is at stake. With barriers, each of the reads' many syncs would also wait for the machine's own disk.
+run("mount", "-o", "loop,nobarrier", SCRATCH / "image", disk)
 atexit.register(attempt, "umount", "--lazy", disk)
 
 
