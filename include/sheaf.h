@@ -6,7 +6,8 @@
  *
  * A job is used by one thread at a time, and not across fork(). The library never exits or aborts,
  * installs no signal handler, and prints nothing on standard output. Its functions may be called
- * from exit handlers and from destructors, those of thread-local objects included.
+ * from exit handlers and from destructors, those of thread-local objects included. If a signal has
+ * interrupted a save or a load, another on that job is SHEAF_INVALID at once, as is sheaf_leave.
  */
 #ifndef SHEAF_H
 #define SHEAF_H
@@ -59,7 +60,9 @@ int sheaf_join_as(const char *name, int rank, int size, sheaf_job **job);
  * sorted, and there may be none, but no two pieces of the job may overlap. Bytes that no rank
  * declares keep the values that they had in the previous checkpoint, or are zero.
  *
- * Checkpoints are numbered from 1, each higher than the file's newest. `file_size` is at most 2^60.
+ * Checkpoints are numbered from 1 to 2^63 - 1, so that a negative number is SHEAF_INVALID. Each is
+ * higher than the file's newest. `file_size` is at most 2^60.
+ *
  * When any rank sees SHEAF_OK the checkpoint is committed and durable. After any other status it
  * is not committed, never will be, and its number may be tried again. */
 int sheaf_write_all(sheaf_job *job, const char *file, uint64_t checkpoint, uint64_t file_size,
@@ -110,8 +113,7 @@ typedef struct {
  * values if the previous checkpoint had the same arrays, and are otherwise zero. An array that some
  * rank omits must be covered by the others, or have a _FillValue attribute, which the rest then has.
  *
- * A replicated array whose bytes differ between ranks is SHEAF_INVALID until this job has once saved
- * it. After that, the lowest rank's is saved, with a warning. */
+ * A replicated array whose bytes differ between ranks is SHEAF_INVALID. */
 int sheaf_save(sheaf_job *job, const char *file, uint64_t checkpoint, const sheaf_array *arrays,
                size_t count);
 
@@ -122,6 +124,10 @@ int sheaf_save(sheaf_job *job, const char *file, uint64_t checkpoint, const shea
  * during the load, the next is loaded. If that does not fit, or there is none, all get SHEAF_EXPIRED. */
 int sheaf_load(sheaf_job *job, const char *file, uint64_t *checkpoint, const sheaf_array *arrays,
                size_t count);
+
+/* For bindings whose variables can move. 0 if the block is empty, in static memory or on this
+ * thread's stack. Otherwise a hash of samples of its bytes, which need not be mapped any more. */
+uint64_t sheaf_memory_mark(const sheaf_array *array);
 
 /* What a save in the background reads from. */
 enum {

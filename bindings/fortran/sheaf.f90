@@ -1,8 +1,13 @@
 ! Sheaf for Fortran: a thin layer on sheaf.h, which says what each call promises.
 !
-! A layout remembers where its variables are, so they must have the TARGET attribute, and stay where
-! they are while it is used. A mistake in a layout is kept until the next collective call, which
-! then fails on all ranks alike.
+! A layout remembers where its variables are, so they must have the TARGET attribute. A mistake in a
+! layout is kept until the next collective call, which then fails on all ranks alike.
+!
+! A plain assignment may move a variable that is on the heap, and the layout cannot follow it. So such
+! an address is taken only within the call that uses it, by a procedure that the call is given.
+!
+! Models compile this file with their own flags. For -fno-automatic, a procedure that needs fresh
+! variables is RECURSIVE. For -fno-realloc-lhs, nothing is allocated by an assignment.
 module sheaf
   use, intrinsic :: iso_c_binding
   implicit none
@@ -61,14 +66,23 @@ module sheaf
     type(c_attribute), allocatable :: attributes(:)
   end type
 
-  type :: dimension_name
+  ! Under -fno-automatic, gfortran does not initialize such a text that is a variable by itself.
+  type :: held_text
     character(kind=c_char, len=:), allocatable :: text
   end type
 
+  ! The mark of memory that never moves.
+  integer(c_int64_t), parameter :: FIXED = 0
+
   type :: variable
     type(sheaf_array) :: array
+    ! From sheaf_memory_mark, when it was added.
+    integer(c_int64_t) :: mark = FIXED
+    ! Where the stack ended then.
+    integer(c_intptr_t) :: stack_end = 0
+    logical :: has_served = .false.
     character(kind=c_char, len=:), allocatable :: name, refusal
-    type(dimension_name), allocatable :: dimensions(:)
+    type(held_text), allocatable :: dimensions(:)
   end type
 
   ! `array` is empty for an attribute of the checkpoint.
@@ -93,6 +107,8 @@ module sheaf
     ! an array of `shape`. Without those two it is a whole array or a scalar, the same on all ranks.
     ! `halo` cells are skipped at both ends of each axis, unless `halo_after` gives the far end's.
     ! `dimensions` has a name for each axis.
+    !
+    ! Only the `add_fields` of a call may add a variable that is on the heap.
     generic :: add => add_int32, add_int64, add_float32, add_float64, add_complex64, add_complex128
     procedure, private :: set_text, set_int32, set_int64, set_float32, set_float64
     ! call layout%set_attribute(name, value [, array])
@@ -111,10 +127,34 @@ module sheaf
   end interface
 
   abstract interface
+    ! The `add_fields` of a save or a load. It adds to a copy of the layout, which lasts for that call.
+    subroutine adding(layout)
+      import
+      type(sheaf_layout), intent(inout) :: layout
+    end subroutine
+
     integer(c_int) function of_job(job) bind(c)
       import
       type(c_ptr), value :: job
     end function
+
+    ! These are write_packed, and from_packed or to_packed, without CONTIGUOUS.
+    integer(c_int) function writing(job, file, checkpoint, file_size, pieces, count, buffer) bind(c)
+      import
+      type(c_ptr), value :: job
+      character(kind=c_char), intent(in) :: file(*)
+      integer(c_int64_t), value :: checkpoint, file_size
+      type(sheaf_piece), intent(in) :: pieces(*)
+      integer(c_size_t), value :: count
+      type(*), intent(in), target :: buffer(..)
+    end function
+
+    subroutine copying(value, bytes, length) bind(c)
+      import
+      type(*), target :: value(..)
+      integer(c_size_t), value :: length
+      integer(c_int8_t) :: bytes(length)
+    end subroutine
   end interface
   procedure(of_job), bind(c, name="sheaf_leave") :: c_leave
   procedure(of_job), bind(c, name="sheaf_rank") :: c_rank
@@ -215,6 +255,18 @@ module sheaf
       type(*), intent(in) :: data(..)
     end function
 
+    subroutine copy_descriptor(words, data, bytes) bind(c, name="memcpy")
+      import
+      integer(c_int64_t), intent(out) :: words(*)
+      type(*), intent(in) :: data(..)
+      integer(c_size_t), value :: bytes
+    end subroutine
+
+    integer(c_int64_t) function c_memory_mark(array) bind(c, name="sheaf_memory_mark")
+      import
+      type(sheaf_array) :: array
+    end function
+
     type(c_ptr) function c_last_error() bind(c, name="sheaf_last_error")
       import
     end function
@@ -260,41 +312,50 @@ contains
   end function
 
   ! What exactly went wrong in the last call.
-  function sheaf_last_error() result(message)
-    character(len=:), allocatable :: message
+  recursive function sheaf_last_error()
+    ! Under -fno-automatic, gfortran loses the length of a RESULT that has a name of its own.
+    character(len=:), allocatable :: sheaf_last_error
     character(kind=c_char), pointer :: letters(:)
     call c_f_pointer(c_last_error(), letters, [strlen(c_last_error())])
-    message = transfer(letters, repeat(" ", size(letters)))
+    call put(sheaf_last_error, transfer(letters, repeat(" ", size(letters))))
   end function
 
-  subroutine sheaf_save(job, file, checkpoint, layout, status)
+  recursive subroutine sheaf_save(job, file, checkpoint, layout, status, add_fields)
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: file
     integer(c_int64_t), intent(in) :: checkpoint
-    type(sheaf_layout), intent(in), target :: layout
+    type(sheaf_layout), target :: layout
     integer, intent(out) :: status
+    procedure(adding), optional :: add_fields
+    type(sheaf_layout), target :: of_call
+    type(sheaf_array), allocatable :: arrays(:)
     type(metadata_lists), target :: lists
     type(c_metadata) :: metadata
-    call describe(layout, lists, metadata)
-    status = c_save(job%handle, c_text(file), checkpoint, arrays(layout), length(layout), metadata)
+    call serve(layout, of_call, arrays, add_fields)
+    call describe(of_call, lists, metadata)
+    status = c_save(job%handle, c_text(file), checkpoint, arrays, length(of_call), metadata)
   end subroutine
 
   ! The variables may change as soon as this returns, unless `snapshot` is false. Then they must
   ! stay as they are until the save has ended. Its status comes from sheaf_wait.
-  subroutine sheaf_begin_save(job, file, checkpoint, layout, snapshot)
+  recursive subroutine sheaf_begin_save(job, file, checkpoint, layout, snapshot, add_fields)
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: file
     integer(c_int64_t), intent(in) :: checkpoint
-    type(sheaf_layout), intent(in), target :: layout
+    type(sheaf_layout), target :: layout
     logical, intent(in), optional :: snapshot
     integer(c_int) :: mode, ignored
+    procedure(adding), optional :: add_fields
+    type(sheaf_layout), target :: of_call
+    type(sheaf_array), allocatable :: arrays(:)
     type(metadata_lists), target :: lists
     type(c_metadata) :: metadata
-    call describe(layout, lists, metadata)
+    call serve(layout, of_call, arrays, add_fields)
+    call describe(of_call, lists, metadata)
     mode = 1
     if (present(snapshot)) mode = merge(1, 0, snapshot)
     ! Beginning fails only if there is no job, and sheaf_wait then reports that.
-    ignored = c_begin_save(job%handle, c_text(file), checkpoint, arrays(layout), length(layout), &
+    ignored = c_begin_save(job%handle, c_text(file), checkpoint, arrays, length(of_call), &
       metadata, mode)
   end subroutine
 
@@ -311,34 +372,46 @@ contains
   end subroutine
 
   ! If `checkpoint` is 0, loads the newest and stores its number.
-  subroutine sheaf_load(job, file, checkpoint, layout, status)
+  recursive subroutine sheaf_load(job, file, checkpoint, layout, status, add_fields)
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: file
     integer(c_int64_t), intent(inout) :: checkpoint
     ! With intent(in), a compiler might assume that the layout's variables do not change.
     type(sheaf_layout), target :: layout
     integer, intent(out) :: status
-    status = c_load(job%handle, c_text(file), checkpoint, arrays(layout), length(layout))
+    procedure(adding), optional :: add_fields
+    type(sheaf_layout), target :: of_call
+    type(sheaf_array), allocatable :: arrays(:)
+    call serve(layout, of_call, arrays, add_fields)
+    status = c_load(job%handle, c_text(file), checkpoint, arrays, length(of_call))
   end subroutine
 
   ! If `buffer` had an assumed size, gfortran would overlook the gaps in a pointer to a component.
-  subroutine sheaf_write_all(job, file, checkpoint, file_size, pieces, buffer, status)
+  recursive subroutine sheaf_write_all(job, file, checkpoint, file_size, pieces, buffer, status)
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: file
     integer(c_int64_t), intent(in) :: checkpoint, file_size
     type(sheaf_piece), intent(in) :: pieces(:)
-    type(*), intent(in), contiguous, target :: buffer(..)
+    type(*), intent(in), target :: buffer(..)
     integer, intent(out) :: status
-    status = write_packed(job%handle, c_text(file), checkpoint, file_size, pieces, &
+    procedure(writing), pointer :: write_any
+    ! An empty section such as t(7:5, :) has a negative extent, on which gfortran's packing crashes.
+    if (size(buffer, kind=c_size_t) <= 0 .or. has_no_gaps(buffer)) then
+      status = c_write_all(job%handle, c_text(file), checkpoint, file_size, pieces, &
+        size(pieces, kind=c_size_t), c_loc(buffer))
+      return
+    end if
+    call c_f_procpointer(c_funloc(write_packed), write_any)
+    status = write_any(job%handle, c_text(file), checkpoint, file_size, pieces, &
       size(pieces, kind=c_size_t), buffer)
   end subroutine
 
-  subroutine sheaf_read_all(job, file, checkpoint, pieces, buffer, status)
+  recursive subroutine sheaf_read_all(job, file, checkpoint, pieces, buffer, status)
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: file
     integer(c_int64_t), intent(inout) :: checkpoint
     type(sheaf_piece), intent(in) :: pieces(:)
-    type(*), intent(inout), contiguous, target :: buffer(..)
+    type(*), intent(inout), target :: buffer(..)
     integer, intent(out) :: status
     integer(c_int8_t), allocatable, target :: packed(:)
     integer(c_size_t) :: bytes
@@ -353,11 +426,12 @@ contains
     end if
     status = c_read_all(job%handle, c_text(file), checkpoint, pieces, &
       size(pieces, kind=c_size_t), place)
-    if (allocated(packed) .and. status == SHEAF_OK) call copy_to_packed(packed, bytes, buffer)
+    if (allocated(packed) .and. status == SHEAF_OK) call copy(c_funloc(to_packed), buffer, packed)
   end subroutine
 
-  ! gfortran takes any name from ASSOCIATE for contiguous, and passes it with its gaps. Only a
-  ! procedure with bind(c) looks at the strides itself, and makes a packed copy if it needs one.
+  ! No caller may see a CONTIGUOUS argument. gfortran would pass a name from ASSOCIATE with its gaps,
+  ! and from version 13 on a packed section with its old strides. So these three are called as C would
+  ! call them. They then look at the strides themselves, and make a packed copy if they need one.
 
   integer(c_int) function write_packed(job, file, checkpoint, file_size, pieces, count, buffer) &
       bind(c, name="")
@@ -370,7 +444,7 @@ contains
     write_packed = c_write_all(job, file, checkpoint, file_size, pieces, count, c_loc(buffer))
   end function
 
-  subroutine copy_from_packed(value, bytes, length) bind(c, name="")
+  recursive subroutine from_packed(value, bytes, length) bind(c, name="")
     type(*), intent(in), contiguous, target :: value(..)
     integer(c_size_t), value :: length
     integer(c_int8_t), intent(out) :: bytes(length)
@@ -379,7 +453,7 @@ contains
     bytes = packed
   end subroutine
 
-  subroutine copy_to_packed(bytes, length, value) bind(c, name="")
+  recursive subroutine to_packed(value, bytes, length) bind(c, name="")
     integer(c_size_t), value :: length
     integer(c_int8_t), intent(in) :: bytes(length)
     type(*), intent(inout), contiguous, target :: value(..)
@@ -388,8 +462,18 @@ contains
     packed = bytes
   end subroutine
 
+  ! Copies between `value` and `bytes`, by one of those two.
+  recursive subroutine copy(direction, value, bytes)
+    type(c_funptr), value :: direction
+    type(*), target :: value(..)
+    integer(c_int8_t) :: bytes(:)
+    procedure(copying), pointer :: copy_any
+    call c_f_procpointer(direction, copy_any)
+    call copy_any(value, bytes, size(bytes, kind=c_size_t))
+  end subroutine
+
   ! The name of an array's axis, counted from 1, in the checkpoint that the last sheaf_load read.
-  subroutine sheaf_get_dimension(job, array, axis, name, status)
+  recursive subroutine sheaf_get_dimension(job, array, axis, name, status)
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: array
     integer, intent(in) :: axis
@@ -399,11 +483,11 @@ contains
     integer(c_size_t) :: count
     count = len(found)
     status = c_get_dimension(job%handle, c_text(array), int(axis - 1, c_int), found, count)
-    name = ""
-    if (status == SHEAF_OK) name = found(:count - 1)
+    call put(name, "")
+    if (status == SHEAF_OK) call put(name, found(:count - 1))
   end subroutine
 
-  subroutine get(job, name, type, value, count, status, array)
+  recursive subroutine get(job, name, type, value, count, status, array)
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: name
     integer, intent(in) :: type
@@ -411,41 +495,41 @@ contains
     integer(c_size_t), intent(inout) :: count
     integer, intent(out) :: status
     character(len=*), intent(in), optional :: array
-    character(kind=c_char, len=:), allocatable, target :: owner
+    type(held_text), target :: owner
     type(c_ptr) :: whose
     whose = c_null_ptr
     if (present(array)) then
-      owner = c_text(array)
-      whose = c_loc(owner)
+      call put(owner%text, c_text(array))
+      whose = c_loc(owner%text)
     end if
     status = c_get_attribute(job%handle, whose, c_text(name), int(type, c_int), value, count)
   end subroutine
 
-  subroutine get_text(job, name, value, status, array)
+  recursive subroutine get_text(job, name, value, status, array)
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: name
     character(len=:), allocatable, intent(out) :: value
     integer, intent(out) :: status
     character(len=*), intent(in), optional :: array
-    character(kind=c_char, len=:), allocatable, target :: found
+    type(held_text), target :: found
     type(c_ptr) :: place
     integer(c_size_t) :: count
     count = 0
-    value = ""
+    call put(value, "")
     call get(job, name, UTF8, c_null_ptr, count, status, array)
     if (status /= SHEAF_OK) return
-    allocate(character(kind=c_char, len=count) :: found)
+    allocate(character(kind=c_char, len=count) :: found%text)
     ! As an argument, c_loc of a text makes gfortran pass that text's length for the one of `array`.
-    place = c_loc(found)
+    place = c_loc(found%text)
     call get(job, name, UTF8, place, count, status, array)
-    value = found(:count - 1)
+    call put(value, found%text(:count - 1))
   end subroutine
 
-  subroutine get_numbers(job, name, type, value, status, array)
+  recursive subroutine get_numbers(job, name, type, value, status, array)
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: name
     integer, intent(in) :: type
-    type(*), intent(inout), contiguous, target :: value(..)
+    type(*), intent(inout), target :: value(..)
     integer, intent(out) :: status
     character(len=*), intent(in), optional :: array
     integer, parameter :: WIDTH = 8
@@ -458,13 +542,13 @@ contains
     call get(job, name, type, c_loc(found), count, status, array)
     if (status /= SHEAF_OK .or. count == 0) return
     call c_f_pointer(c_loc(found), bytes, [count * WIDTH])
-    call copy_to_packed(bytes, count * WIDTH, value)
+    call copy(c_funloc(to_packed), value, bytes)
   end subroutine
 
   subroutine get_int64(job, name, value, status, array)
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: name
-    integer(c_int64_t), intent(inout), contiguous, target :: value(..)
+    integer(c_int64_t), intent(inout), target :: value(..)
     integer, intent(out) :: status
     character(len=*), intent(in), optional :: array
     call get_numbers(job, name, INT64, value, status, array)
@@ -473,10 +557,17 @@ contains
   subroutine get_float64(job, name, value, status, array)
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: name
-    real(c_double), intent(inout), contiguous, target :: value(..)
+    real(c_double), intent(inout), target :: value(..)
     integer, intent(out) :: status
     character(len=*), intent(in), optional :: array
     call get_numbers(job, name, FLOAT64, value, status, array)
+  end subroutine
+
+  subroutine put(text, value)
+    character(len=:), allocatable, intent(out) :: text
+    character(len=*), intent(in) :: value
+    allocate(character(len=len(value)) :: text)
+    text(:) = value
   end subroutine
 
   pure function c_text(text)
@@ -491,21 +582,107 @@ contains
     if (allocated(layout%variables)) length = size(layout%variables)
   end function
 
-  ! Takes the addresses of the texts only now, because copying or growing a layout moves them.
-  function arrays(layout)
-    type(sheaf_layout), intent(in), target :: layout
-    type(sheaf_array) :: arrays(length(layout))
+  ! Makes the layout of one call, and its `arrays`. It takes the addresses of the texts last, because
+  ! copying or growing a layout moves them.
+  recursive subroutine serve(layout, of_call, arrays, add_fields)
+    type(sheaf_layout), target :: layout
+    type(sheaf_layout), intent(out), target :: of_call
+    type(sheaf_array), allocatable, intent(out) :: arrays(:)
+    procedure(adding), optional :: add_fields
+    type(variable), pointer :: listed
+    procedure(run_in_own_frame), pointer :: run
+    type(c_funptr), volatile :: not_inlined
+    integer(c_intptr_t) :: frame
     integer :: at
-    do at = 1, size(arrays)
-      arrays(at) = layout%variables(at)%array
-      arrays(at)%name = c_loc(layout%variables(at)%name)
-      if (.not. allocated(layout%variables(at)%refusal)) cycle
-      arrays(at)%refusal = c_loc(layout%variables(at)%refusal)
+    do at = 1, int(length(layout))
+      listed => layout%variables(at)
+      listed%has_served = .true.
+      if (listed%mark /= FIXED) call refuse(listed, "is on the heap, where it may have moved since " // &
+        "it was added. Add it in a procedure, and give that to each save or load as add_fields")
     end do
+    of_call = layout
+    frame = 0
+    if (present(add_fields)) then
+      ! Under -flto a direct call may be inlined, and its frame would then hold the model's live variables.
+      not_inlined = c_funloc(run_in_own_frame)
+      call c_f_procpointer(not_inlined, run)
+      call run(add_fields, of_call, frame)
+    end if
+
+    allocate(arrays(length(of_call)))
+    do at = 1, size(arrays)
+      listed => of_call%variables(at)
+      if (.not. listed%has_served) then
+        if (has_gone(listed, frame)) call refuse(listed, "has not outlived add_fields " // &
+          "as it was added: it is a local variable or a compiler's copy, or has been changed")
+      end if
+      arrays(at) = listed%array
+      arrays(at)%name = c_loc(listed%name)
+      if (allocated(listed%refusal)) arrays(at)%refusal = c_loc(listed%refusal)
+    end do
+  end subroutine
+
+  ! Runs `add_fields`, and gives an address on the stack below which nothing outlives that.
+  recursive subroutine run_in_own_frame(add_fields, layout, frame)
+    procedure(adding) :: add_fields
+    type(sheaf_layout), intent(inout) :: layout
+    integer(c_intptr_t), intent(out) :: frame
+    integer, target :: marker
+    call add_fields(layout)
+    frame = address(c_loc(marker))
+  end subroutine
+
+  ! Whether a variable is seen not to have outlived the `add_fields` whose caller's `frame` is there.
+  logical function has_gone(listed, frame)
+    type(variable), intent(in) :: listed
+    integer(c_intptr_t), intent(in) :: frame
+    if (listed%mark == FIXED) then
+      has_gone = listed%stack_end <= address(listed%array%data) .and. address(listed%array%data) < frame
+    else
+      has_gone = c_memory_mark(listed%array) /= listed%mark
+    end if
+  end function
+
+  pure integer(c_intptr_t) function address(place)
+    type(c_ptr), intent(in) :: place
+    address = transfer(place, address)
+  end function
+
+  subroutine refuse(listed, why)
+    type(variable), intent(inout) :: listed
+    character(len=*), intent(in) :: why
+    call put(listed%refusal, c_text(why))
+  end subroutine
+
+  ! Puts `new` in the place of an earlier entry for the same variable, or else at the end.
+  recursive subroutine enter(layout, new)
+    class(sheaf_layout), intent(inout) :: layout
+    type(variable), intent(in) :: new
+    type(variable), allocatable :: longer(:)
+    integer :: at
+    do at = 1, int(length(layout))
+      if (replaces(new, layout%variables(at))) exit
+    end do
+    if (at > length(layout)) then
+      allocate(longer(at))
+      if (at > 1) longer(:at - 1) = layout%variables
+      call move_alloc(longer, layout%variables)
+    end if
+    layout%variables(at) = new
+  end subroutine
+
+  logical function replaces(new, old)
+    type(variable), intent(in) :: new, old
+    replaces = .false.
+    if (new%name /= old%name) return
+    if (any(new%array%start /= old%array%start .or. new%array%count /= old%array%count)) return
+    ! Two variables that are added for one call may load the same cells.
+    replaces = old%has_served .or. .not. c_associated(old%array%data)
+    if (.not. replaces) replaces = c_associated(new%array%data, old%array%data)
   end function
 
   ! Points `metadata` at `lists`, and those at the layout's dimension names and attributes.
-  subroutine describe(layout, lists, metadata)
+  recursive subroutine describe(layout, lists, metadata)
     type(sheaf_layout), intent(in), target :: layout
     type(metadata_lists), intent(out), target :: lists
     type(c_metadata), intent(out) :: metadata
@@ -536,24 +713,24 @@ contains
   end subroutine
 
   ! Copies `count` items of `width` bytes each.
-  subroutine set(layout, name, type, value, count, width, array)
+  recursive subroutine set(layout, name, type, value, count, width, array)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
     integer, intent(in) :: type, count, width
-    type(*), intent(in), contiguous, target :: value(..)
+    type(*), intent(in), target :: value(..)
     character(len=*), intent(in), optional :: array
     type(attribute) :: new
     type(attribute), allocatable :: longer(:)
     integer :: at
 
-    new%name = c_text(name)
-    new%array = ""
-    if (present(array)) new%array = c_text(array)
+    call put(new%name, c_text(name))
+    call put(new%array, "")
+    if (present(array)) call put(new%array, c_text(array))
     new%type = type
     new%count = count
     if (count > 0) then
       allocate(new%bytes(count * width))
-      call copy_from_packed(value, new%bytes, size(new%bytes, kind=c_size_t))
+      call copy(c_funloc(from_packed), value, new%bytes)
     end if
 
     if (.not. allocated(layout%attributes)) allocate(layout%attributes(0))
@@ -578,7 +755,7 @@ contains
   subroutine set_int32(layout, name, value, array)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
-    integer(c_int32_t), intent(in), contiguous :: value(..)
+    integer(c_int32_t), intent(in) :: value(..)
     character(len=*), intent(in), optional :: array
     call set(layout, name, INT32, value, size(value), 4, array)
   end subroutine
@@ -586,7 +763,7 @@ contains
   subroutine set_int64(layout, name, value, array)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
-    integer(c_int64_t), intent(in), contiguous :: value(..)
+    integer(c_int64_t), intent(in) :: value(..)
     character(len=*), intent(in), optional :: array
     call set(layout, name, INT64, value, size(value), 8, array)
   end subroutine
@@ -594,7 +771,7 @@ contains
   subroutine set_float32(layout, name, value, array)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
-    real(c_float), intent(in), contiguous :: value(..)
+    real(c_float), intent(in) :: value(..)
     character(len=*), intent(in), optional :: array
     call set(layout, name, FLOAT32, value, size(value), 4, array)
   end subroutine
@@ -602,45 +779,46 @@ contains
   subroutine set_float64(layout, name, value, array)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
-    real(c_double), intent(in), contiguous :: value(..)
+    real(c_double), intent(in) :: value(..)
     character(len=*), intent(in), optional :: array
     call set(layout, name, FLOAT64, value, size(value), 8, array)
   end subroutine
 
-  subroutine add(layout, name, type, data, is_dense, shape, start, halo, halo_after, dimensions)
+  recursive subroutine add(layout, name, type, data, is_dense, lower, upper, shape, start, halo, &
+      halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
     integer, intent(in) :: type
     type(*), target :: data(..)
     logical, intent(in) :: is_dense
+    ! The bounds of `data`. Here gfortran would take a last one of -1 for an assumed size.
+    integer(c_int64_t), intent(in) :: lower(:), upper(:)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
     type(variable) :: new
-    type(variable), allocatable :: longer(:)
-    integer :: axes, axis
+    integer :: axis
+    integer, target :: axes
 
     axes = min(rank(data), MAX_AXES)
-    new%name = c_text(name)
+    call put(new%name, c_text(name))
     new%array = sheaf_array(type=type, axes=rank(data), replicated=merge(0, 1, present(shape)))
-    if (size(data, kind=c_size_t) > 0) new%array%data = c_loc(data)
-    if (.not. is_dense) new%refusal = c_text("is not contiguous; give all of it, and its halo")
-    if (present(shape) .neqv. present(start)) new%refusal = c_text("needs both shape and start")
+    if (all(upper >= lower)) new%array%data = c_loc(data)
+    if (.not. is_dense) call refuse(new, "is not contiguous; give all of it, and its halo")
+    if (present(shape) .neqv. present(start)) call refuse(new, "needs both shape and start")
     call take(halo, "halo", 0, new%array%before)
     new%array%after = new%array%before
     call take(halo_after, "halo_after", 0, new%array%after)
-    new%array%count(:axes) = [(size(data, axis, c_int64_t), axis = 1, axes)]
+    new%array%count(:axes) = max(upper(:axes) - lower(:axes) + 1, 0_c_int64_t)
     new%array%count = new%array%count - new%array%before - new%array%after
-    if (any(new%array%count < 0)) new%refusal = c_text("is smaller than its halo")
+    if (any(new%array%count < 0)) call refuse(new, "is smaller than its halo")
     new%array%shape = new%array%count
     call take(shape, "shape", 0, new%array%shape)
     call take(start, "start", 1, new%array%start)
     if (layout%c_order) call reverse(new%array)
     if (present(dimensions)) call name_axes()
-
-    allocate(longer(length(layout) + 1))
-    if (allocated(layout%variables)) longer(:size(longer) - 1) = layout%variables
-    longer(size(longer)) = new
-    call move_alloc(longer, layout%variables)
+    if (.not. allocated(new%refusal)) new%mark = c_memory_mark(new%array)
+    new%stack_end = address(c_loc(axes))
+    call enter(layout, new)
 
   contains
 
@@ -652,9 +830,9 @@ contains
       integer(c_int64_t), intent(inout) :: list(:)
       if (.not. present(given)) return
       if (size(given) /= rank(data)) then
-        new%refusal = c_text("needs one entry in " // what // " for each axis")
+        call refuse(new, "needs one entry in " // what // " for each axis")
       else if (any(given < least)) then
-        new%refusal = c_text("has an entry in " // what // " below " // achar(iachar("0") + least))
+        call refuse(new, "has an entry in " // what // " below " // achar(iachar("0") + least))
       else
         list(:axes) = given(:axes) - least
       end if
@@ -662,12 +840,13 @@ contains
 
     subroutine name_axes()
       if (size(dimensions) /= axes) then
-        new%refusal = c_text("needs one entry in dimensions for each axis")
+        call refuse(new, "needs one entry in dimensions for each axis")
         return
       end if
       allocate(new%dimensions(axes))
       do axis = 1, axes
-        new%dimensions(merge(axes + 1 - axis, axis, layout%c_order))%text = c_text(dimensions(axis))
+        call put(new%dimensions(merge(axes + 1 - axis, axis, layout%c_order))%text, &
+          c_text(dimensions(axis)))
       end do
     end subroutine
 
@@ -682,12 +861,14 @@ contains
     end subroutine
   end subroutine
 
-  subroutine add_unallocated(layout, name)
+  recursive subroutine add_unallocated(layout, name)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
-    integer(c_int32_t), target :: nothing(0)
-    call add(layout, name, INT32, nothing, .true.)
-    layout%variables(length(layout))%refusal = c_text("is not allocated")
+    type(variable) :: new
+    call put(new%name, c_text(name))
+    new%array = sheaf_array(type=INT32, axes=1, replicated=1)
+    call refuse(new, "is not allocated")
+    call enter(layout, new)
   end subroutine
 
   ! Without bind(c), gfortran takes a component such as cells%t for contiguous. It does so
@@ -697,11 +878,30 @@ contains
     has_no_gaps = is_contiguous(data)
   end function
 
+  ! Whether an array has no gaps. The caller knows its type, and has asked for the rest.
+  !
+  ! gfortran gives a component of polymorphic cells the stride of their declared type, which may show no
+  ! gaps. But it leaves their type in the descriptor, and that shows here, where none is declared.
+  logical function is_plain(data, contiguity, as_declared)
+    type(*), intent(in) :: data(..)
+    integer(c_int), intent(in) :: contiguity
+    integer(c_int64_t), intent(in) :: as_declared
+    is_plain = description(data) == as_declared .and. contiguity /= 0
+  end function
+
+  ! The word of a C descriptor that follows the address and a cell's length. gfortran has the type there.
+  recursive integer(c_int64_t) function description(data) bind(c, name="")
+    type(*), intent(in) :: data(..)
+    integer(c_int64_t) :: words(3)
+    call copy_descriptor(words, data, c_sizeof(words))
+    description = words(3)
+  end function
+
   ! In these procedures `data` is a pointer, because for any other argument the compiler may pass a
   ! copy, which would not outlive the call. It also refuses an expression, and what is no TARGET.
   ! ASYNCHRONOUS makes it refuse a vector subscript.
 
-  subroutine add_int32(layout, name, data, shape, start, halo, halo_after, dimensions)
+  recursive subroutine add_int32(layout, name, data, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
     integer(c_int32_t), intent(in), pointer, asynchronous :: data(..)
@@ -712,12 +912,13 @@ contains
       call add_unallocated(layout, name)
     else
       is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
-      if (.not. is_dense) is_dense = c_is_contiguous(data) /= 0
-      call add(layout, name, INT32, data, is_dense, shape, start, halo, halo_after, dimensions)
+      if (.not. is_dense) is_dense = is_plain(data, c_is_contiguous(data), description(data))
+      call add(layout, name, INT32, data, is_dense, lbound(data, kind=c_int64_t), &
+        ubound(data, kind=c_int64_t), shape, start, halo, halo_after, dimensions)
     end if
   end subroutine
 
-  subroutine add_int64(layout, name, data, shape, start, halo, halo_after, dimensions)
+  recursive subroutine add_int64(layout, name, data, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
     integer(c_int64_t), intent(in), pointer, asynchronous :: data(..)
@@ -728,12 +929,13 @@ contains
       call add_unallocated(layout, name)
     else
       is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
-      if (.not. is_dense) is_dense = c_is_contiguous(data) /= 0
-      call add(layout, name, INT64, data, is_dense, shape, start, halo, halo_after, dimensions)
+      if (.not. is_dense) is_dense = is_plain(data, c_is_contiguous(data), description(data))
+      call add(layout, name, INT64, data, is_dense, lbound(data, kind=c_int64_t), &
+        ubound(data, kind=c_int64_t), shape, start, halo, halo_after, dimensions)
     end if
   end subroutine
 
-  subroutine add_float32(layout, name, data, shape, start, halo, halo_after, dimensions)
+  recursive subroutine add_float32(layout, name, data, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
     real(c_float), intent(in), pointer, asynchronous :: data(..)
@@ -744,12 +946,13 @@ contains
       call add_unallocated(layout, name)
     else
       is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
-      if (.not. is_dense) is_dense = c_is_contiguous(data) /= 0
-      call add(layout, name, FLOAT32, data, is_dense, shape, start, halo, halo_after, dimensions)
+      if (.not. is_dense) is_dense = is_plain(data, c_is_contiguous(data), description(data))
+      call add(layout, name, FLOAT32, data, is_dense, lbound(data, kind=c_int64_t), &
+        ubound(data, kind=c_int64_t), shape, start, halo, halo_after, dimensions)
     end if
   end subroutine
 
-  subroutine add_float64(layout, name, data, shape, start, halo, halo_after, dimensions)
+  recursive subroutine add_float64(layout, name, data, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
     real(c_double), intent(in), pointer, asynchronous :: data(..)
@@ -760,12 +963,13 @@ contains
       call add_unallocated(layout, name)
     else
       is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
-      if (.not. is_dense) is_dense = c_is_contiguous(data) /= 0
-      call add(layout, name, FLOAT64, data, is_dense, shape, start, halo, halo_after, dimensions)
+      if (.not. is_dense) is_dense = is_plain(data, c_is_contiguous(data), description(data))
+      call add(layout, name, FLOAT64, data, is_dense, lbound(data, kind=c_int64_t), &
+        ubound(data, kind=c_int64_t), shape, start, halo, halo_after, dimensions)
     end if
   end subroutine
 
-  subroutine add_complex64(layout, name, data, shape, start, halo, halo_after, dimensions)
+  recursive subroutine add_complex64(layout, name, data, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
     complex(c_float_complex), intent(in), pointer, asynchronous :: data(..)
@@ -776,12 +980,13 @@ contains
       call add_unallocated(layout, name)
     else
       is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
-      if (.not. is_dense) is_dense = c_is_contiguous(data) /= 0
-      call add(layout, name, COMPLEX64, data, is_dense, shape, start, halo, halo_after, dimensions)
+      if (.not. is_dense) is_dense = is_plain(data, c_is_contiguous(data), description(data))
+      call add(layout, name, COMPLEX64, data, is_dense, lbound(data, kind=c_int64_t), &
+        ubound(data, kind=c_int64_t), shape, start, halo, halo_after, dimensions)
     end if
   end subroutine
 
-  subroutine add_complex128(layout, name, data, shape, start, halo, halo_after, dimensions)
+  recursive subroutine add_complex128(layout, name, data, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
     complex(c_double_complex), intent(in), pointer, asynchronous :: data(..)
@@ -792,8 +997,9 @@ contains
       call add_unallocated(layout, name)
     else
       is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
-      if (.not. is_dense) is_dense = c_is_contiguous(data) /= 0
-      call add(layout, name, COMPLEX128, data, is_dense, shape, start, halo, halo_after, dimensions)
+      if (.not. is_dense) is_dense = is_plain(data, c_is_contiguous(data), description(data))
+      call add(layout, name, COMPLEX128, data, is_dense, lbound(data, kind=c_int64_t), &
+        ubound(data, kind=c_int64_t), shape, start, halo, halo_after, dimensions)
     end if
   end subroutine
 end module

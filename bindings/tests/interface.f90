@@ -1,6 +1,49 @@
 ! Checks what the Fortran module promises, on three ranks. Prints each check that fails.
+module heap_fields
+  use, intrinsic :: iso_fortran_env
+  use sheaf
+  implicit none
+  type fields
+    real(real64), allocatable :: t(:, :)
+  end type
+  type(fields), target :: state
+  type(sheaf_layout) :: of_last_call
+  integer, allocatable, target :: snow(:, :), none(:)
+
+contains
+
+  subroutine add_field(layout)
+    type(sheaf_layout), intent(inout) :: layout
+    call layout%add("t", state%t(:, 1))
+    of_last_call = layout
+  end subroutine
+
+  subroutine add_and_free(layout)
+    type(sheaf_layout), intent(inout) :: layout
+    call add_field(layout)
+    deallocate(state%t)
+  end subroutine
+
+  recursive subroutine add_local(layout)
+    type(sheaf_layout), intent(inout) :: layout
+    integer, target :: local
+    local = 1
+    call layout%add("t", local)
+  end subroutine
+
+  subroutine add_snow(layout)
+    type(sheaf_layout), intent(inout) :: layout
+    integer, pointer :: remapped(:)
+    remapped(-6:-1) => snow
+    call layout%add("snow", snow)
+    call layout%add("none", none)
+    call layout%add("remapped", remapped)
+  end subroutine
+end module
+
 program interface_test
   use, intrinsic :: iso_fortran_env
+  use heap_fields
   use sheaf
   implicit none
   type(sheaf_job) :: job
@@ -14,7 +57,10 @@ program interface_test
   call every_type()
   call mistakes()
   call components()
+  call moving()
   call pieces()
+  call sections()
+  call bounds()
   call metadata()
   call sheaf_leave(job, status)
 
@@ -131,6 +177,52 @@ contains
     call expect(all(nint(cells%q) == [1, 2, 3, 4]), "pieces of a component")
   end subroutine
 
+  ! What is on the heap is added within each call. All else serves any number.
+  subroutine moving()
+    type(fields) :: next
+    integer, target :: step
+    type(sheaf_layout) :: layout, early
+    integer(int64) :: newest
+    integer :: rows
+    call layout%add("step", step)
+    call layout%add("whole", whole)
+    ! The larger is unmapped when it is freed.
+    do rows = 10, 5000010, 5000000
+      allocate(next%t(rows, 2), source=1.0_real64)
+      state = next
+      early = layout
+      call add_field(early)
+      call sheaf_save(job, "moving", huge(1_int64), early, status)
+      call expect_refusal("t is on the heap", "added before its call")
+      call sheaf_save(job, "moving", huge(1_int64), layout, status, add_and_free)
+      call expect_refusal("t has not outlived", "freed within its call")
+      call sheaf_save(job, "moving", huge(1_int64), early, status)
+      call expect_refusal("t is on the heap", "freed before its call")
+      do step = rows, rows + 1
+        next%t = step
+        state = next
+        call layout%add("whole", whole)
+        call sheaf_save(job, "moving", int(step, int64), layout, status, add_field)
+        call expect(status == SHEAF_OK, "added again")
+        call sheaf_save(job, "moving", huge(1_int64), of_last_call, status)
+        call expect_refusal("t is on the heap", "a second call")
+      end do
+      state%t = 0
+      newest = 0
+      call sheaf_load(job, "moving", newest, early, status, add_field)
+      call expect(step == rows + 1 .and. all(nint(state%t(:, 1)) == step), "a moved field")
+      deallocate(next%t)
+    end do
+    call sheaf_save(job, "moving", huge(1_int64), layout, status, add_local)
+    call expect_refusal("t has not outlived", "a local variable")
+  end subroutine
+
+  subroutine expect_refusal(words, what)
+    character(len=*), intent(in) :: words, what
+    call expect(status == SHEAF_INVALID, what)
+    call expect(index(sheaf_last_error(), words) > 0, what)
+  end subroutine
+
   subroutine write_and_read(values)
     real(real64), pointer, intent(in) :: values(:)
     type(sheaf_piece) :: whole(1) = sheaf_piece(0, 32)
@@ -198,6 +290,50 @@ contains
     if (me == 1) call original%add("w", whole, dimensions=["x"])
     call sheaf_save(job, "h", 2_int64, original, status)
     call expect(index(sheaf_last_error(), "one entry in dimensions") > 0, "too few dimensions")
+  end subroutine
+
+  ! A buffer or an attribute may have gaps.
+  subroutine sections()
+    real(real64), allocatable, target :: t(:, :)
+    real(real64), pointer :: inner(:, :)
+    real(real64) :: plain(6)
+    type(sheaf_piece) :: whole(1) = sheaf_piece(0, 48)
+    type(sheaf_layout) :: layout
+    integer :: at
+    allocate(t(-5:-1, -4:-1))
+    t(:, :) = reshape([(at, at = 1, 20)], [5, 4])
+    inner(-3:, -2:) => t(-4:-2, -3:-2)
+    number = 1
+    call sheaf_write_all(job, "sections", number, 48_int64, whole(:merge(1, 0, me == 0)), &
+      t(-2:-4:-1, -3:-2), status)
+    call sheaf_read_all(job, "sections", number, whole, plain, status)
+    call expect(all(nint(plain) == [9, 8, 7, 14, 13, 12]), "a written section")
+    call sheaf_read_all(job, "sections", number, whole, inner, status)
+    call expect(all(nint(t(:, -2)) == [11, 14, 13, 12, 15]), "a read through a pointer")
+    call sheaf_read_all(job, "sections", number, whole, t(::2, ::3), status)
+    call expect(all(nint(t(:, -1)) == [14, 17, 13, 19, 12]), "a read section")
+
+    number = 2
+    call layout%add("whole", column(:0, :))
+    call layout%set_attribute("row", t(-4, :))
+    call layout%set_attribute("all", t)
+    call sheaf_save(job, "sections", number, layout, status)
+    call sheaf_load(job, "sections", number, layout, status)
+    call sheaf_get_attribute(job, "row", t(-1, :), status)
+    call expect(all(nint(t(-1, :)) == [2, 9, 14, 17]), "a section as an attribute")
+    call sheaf_get_attribute(job, "all", t, status)
+    call expect(all(nint(t(-1, :)) == [7, 10, 15, 12]), "an attribute that ends at -1")
+  end subroutine
+
+  subroutine bounds()
+    type(sheaf_layout) :: saved, loaded
+    allocate(snow(-2:-1, -3:-1), none(0:-1))
+    snow(:, :) = reshape([1, 2, 3, 4, 5, 6], [2, 3])
+    number = 1
+    call sheaf_save(job, "bounds", number, saved, status, add_snow)
+    call loaded%add("snow", whole)
+    call sheaf_load(job, "bounds", number, loaded, status)
+    call expect(status == SHEAF_OK .and. all(whole == snow), "bounds that end at -1")
   end subroutine
 
   subroutine pieces()

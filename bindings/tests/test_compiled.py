@@ -83,8 +83,14 @@ class Compiled(ClusterTest):
         self.assertEqual(listed, expected)
 
     def test_the_module_works_without_optimisation(self):
+        self.module_works_with("-O0")
+
+    def test_the_module_works_under_an_old_models_flags(self):
+        self.module_works_with("-O2 -fno-automatic -fno-realloc-lhs")
+
+    def module_works_with(self, flags):
         sources = f"{PREFIX}/share/sheaf/sheaf.f90 {REPOSITORY}/bindings/tests/interface.f90"
-        self.succeeds(f"gfortran -O0 {sources} $(pkg-config --libs sheaf) -o interface")
+        self.succeeds(f"gfortran {flags} {sources} $(pkg-config --libs sheaf) -o interface")
         self.assertEqual(self.succeeds("sheaf run -n 3 --nodes 2 -- ./interface"), "")
 
     def test_the_c_example_builds_with_pkg_config(self):

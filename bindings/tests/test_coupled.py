@@ -2,6 +2,7 @@
 
 import struct
 import sys
+from itertools import permutations
 
 from rig import PREFIX, REPOSITORY, ClusterTest
 
@@ -11,6 +12,13 @@ MPIEXEC = {
     "mpich": "mpiexec.mpich",
     "openmpi": "TMPDIR=$(mktemp -d -p $PWD) mpiexec.openmpi --allow-run-as-root --oversubscribe",
 }
+JOINS_WORLD = """
+import os, sys, sheaf
+sys.path.append("/usr/lib/python3/dist-packages")
+from mpi4py import MPI
+with sheaf.Job.join(MPI.COMM_WORLD):
+    os.write(1, b"joined 0\\n")
+"""
 
 
 class Coupled(ClusterTest):
@@ -36,6 +44,16 @@ class Coupled(ClusterTest):
 
     def test_python(self):
         self.check("openmpi", f"{sys.executable} {SOURCE}.py")
+
+    def test_three_languages_join_in_any_order(self):
+        joins = REPOSITORY / "testing/regressions/interfaces/joins_world"
+        sources = f"{PREFIX}/share/sheaf/sheaf_mpi.f90 {joins}.f90"
+        self.succeeds(f"mpicc.openmpi {joins}.c $(pkg-config --cflags --libs sheaf) -o c")
+        self.succeeds(f"mpif90.openmpi {sources} $(pkg-config --cflags --libs sheaf-fortran) -o f")
+        (self.folder / "joins.py").write_text(JOINS_WORLD)
+        for order in permutations(["./c", "./f", f"{sys.executable} joins.py"]):
+            said = self.succeeds(f"{MPIEXEC['openmpi']} -n 1 {' : -n 1 '.join(order)}")
+            self.assertEqual(said.split(), ["joined", "0"] * 3)
 
 
 class CoupledInAFolder(Coupled):

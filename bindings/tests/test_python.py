@@ -66,11 +66,16 @@ class Python(ClusterTest):
         assert_equal(second.arrays["t"].attrs, attrs)
         self.assertEqual(self.job.load_into("f", arrays), 2)
 
-        for bad in None, b"bytes", ["a", "b"], [[1]], [], 1j, 2**63, np.uint64(2**63):
+        inexact = [2**63, 1], [2**53 + 1, 0.5], np.longdouble(1) / 3, np.ma.array([1, 2], mask=[0, 1])
+        for bad in None, b"bytes", ["a", "b"], [[1]], [], 1j, 2**63, np.uint64(2**63), *inexact:
             with self.assertRaisesRegex(sheaf.Invalid, "attribute .?bad"):
                 self.job.save("f", 3, {}, {"bad": bad})
         with self.assertRaisesRegex(sheaf.Invalid, "dims of x"):
             self.job.begin_save("f", 3, {"x": sheaf.Whole(np.eye(2), "yx")}).wait()
+
+    def test_integers_of_several_types_in_one_attribute_stay_integers(self):
+        self.job.save("f", 1, {}, {"words": [np.uint64(2**60 + 1), 1, True]})
+        self.assertEqual(self.job.find("f").attrs["words"].tolist(), [2**60 + 1, 1, 1])
 
     def test_a_block_is_loaded_inside_its_halo(self):
         whole, mine = np.asfortranarray(np.arange(30).reshape(5, 6)), np.full((4, 5), -1, order="F")

@@ -128,6 +128,20 @@ pub fn cells_that_nobody_holds_are_inherited_only_from_the_same_arrays() {
 }
 
 #[test]
+fn a_column_is_loaded_and_inherited_in_either_order_and_a_plane_is_not() {
+    Rig::new().job(1, |job, _| {
+        let array = |order, shape: [u64; 2]| Block::whole("a", Element::Int32, order, &shape);
+        let mut cells = [9; 4];
+        save_one(job, 1, &array(Order::C, [1, 4]), &[1, 2, 3, 4]).unwrap();
+        save_one(job, 2, &array(Order::Fortran, [1, 4]).part(&[0, 1], &[1, 1]), &[7]).unwrap();
+        load_one(job, &array(Order::C, [1, 4]), &mut cells).unwrap();
+        assert_eq!(cells, [1, 7, 3, 4]);
+        save_one(job, 3, &array(Order::C, [2, 2]), &[1, 2, 3, 4]).unwrap();
+        refused(load_one(job, &array(Order::Fortran, [2, 2]), &mut cells), Status::Invalid);
+    });
+}
+
+#[test]
 pub fn a_list_near_the_limit_is_saved_and_one_past_it_is_refused() {
     let rig = Rig::new();
     let blocks: Vec<_> =

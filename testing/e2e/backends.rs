@@ -60,7 +60,7 @@ in_both_formats! {
         components_save_one_checkpoint_with_all_that_any_rank_lists,
         an_omitted_array_inherits_nothing_and_its_gaps_need_a_fill_value,
         the_one_cell_that_is_missing_is_named_and_an_overlap_does_not_make_up_for_it,
-        a_seed_that_differs_between_ranks_is_refused_until_the_job_has_saved_it,
+        a_seed_that_differs_between_ranks_is_refused_in_every_save,
         components_that_contradict_each_other_are_named;
     checkpoints:
         old_numbers_expire_and_unused_ones_were_never_committed,

@@ -52,7 +52,7 @@ fn a_short_peak_past_any_limit_on_memory_fails_the_command() {
         command
     };
     // All four ranks' peaks would be too much for one node, but each node has only two of them.
-    mentions(&succeeds(&mut bench("--as-rank", 35)), &["Sum of resident sizes"]);
+    mentions(&succeeds(&mut bench("--as-rank", 30)), &["Sum of resident sizes"]);
     for (argument, megabytes, role) in [
         ("--as-rank", 70, "the library on a node"),
         ("aggregator", 260, "an aggregator"),

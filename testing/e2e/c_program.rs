@@ -176,8 +176,8 @@ pub fn other_launchers_variables_are_understood() {
         "PMI_JOBID=9 PMI_RANK=$SHEAF_RANK PMI_SIZE=3",
         "PALS_APID=a PALS_RANKID=$SHEAF_RANK PALS_APINFO=apinfo",
         "ALPS_APP_ID=8 ALPS_APP_PE=$SHEAF_RANK SHEAF_SIZE=3",
-        "PBS_JOBID=6.pbs PBS_VNODENUM=$SHEAF_RANK PBS_NP=3",
-        "PBS_JOBID=6.pbs PBS_NODENUM=$SHEAF_RANK SHEAF_SIZE=3",
+        "SHEAF_LAUNCH=x PBS_JOBID=6.pbs PBS_VNODENUM=$SHEAF_RANK PBS_NP=3",
+        "SHEAF_LAUNCH=x PBS_JOBID=6.pbs PBS_NODENUM=$SHEAF_RANK SHEAF_SIZE=3",
     ];
     // The version, the file's size, and a size, an offset and a count for each of three lists.
     let header = [5, 1000, 64, 200, 0, 12, 200, 1, 12, 212, 3].map(u64::to_le_bytes);

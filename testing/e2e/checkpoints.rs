@@ -109,8 +109,26 @@ fn odd_file_names_are_just_names() {
     let names = ["/etc/passwd", "a", "a/b", "a b", "-rf", "über/🌊", &"x".repeat(1024)];
     let images: Vec<_> = (1..).zip(names).map(|(n, name)| rig.save_whole(name, n, 1_000)).collect();
     names.iter().zip(&images).for_each(|(name, image)| rig.expect(name, image));
-    let largest = rig.save("a", u64::MAX, 1, &vec![vec![]]).unwrap();
-    assert_eq!(largest.checkpoint, Checkpoint(u64::MAX));
+    let largest = rig.save("a", u64::MAX / 2, 1, &vec![vec![]]).unwrap();
+    assert_eq!(largest.checkpoint, Checkpoint(u64::MAX / 2));
+}
+
+#[test]
+fn a_negative_number_is_neither_saved_nor_taken_for_a_first_run() {
+    Rig::new().job(2, |job, _| {
+        for number in [-1, i64::MIN] {
+            let checkpoint = Checkpoint(number.cast_unsigned());
+            for outcome in [
+                job.write_all("f", checkpoint, 1, &[], &[]),
+                job.save("f", checkpoint, &[]),
+                job.begin_save("f", checkpoint, &[]).wait(),
+                job.read_all("f", Some(checkpoint), &[], &mut []),
+                job.load("f", Some(checkpoint), &mut []),
+            ] {
+                mentions(&refused(outcome, Status::Invalid), &[&number.to_string()]);
+            }
+        }
+    });
 }
 
 #[test]

@@ -115,7 +115,7 @@ pub fn the_one_cell_that_is_missing_is_named_and_an_overlap_does_not_make_up_for
 }
 
 #[test]
-pub fn a_seed_that_differs_between_ranks_is_refused_until_the_job_has_saved_it() {
+pub fn a_seed_that_differs_between_ranks_is_refused_in_every_save() {
     let rig = Rig::new();
     let save_seeds = |job: &mut Job, number, seeds: [Option<i32>; 3]| {
         let seed = seeds[job.rank().0 as usize];
@@ -130,7 +130,10 @@ pub fn a_seed_that_differs_between_ranks_is_refused_until_the_job_has_saved_it()
             mentions(&refusal, &["rank 0 and rank 2", "seed", "list it on that rank alone"]);
         }
         save_seeds(job, 1, [Some(1); 3]).unwrap();
-        save_seeds(job, 2, [None, Some(8), Some(9)]).unwrap();
+        refused(save_seeds(job, 2, [Some(8), Some(8), Some(9)]), Status::Invalid);
+        refused(save_seeds(job, 2, [None, Some(8), Some(9)]), Status::Invalid);
+        assert_eq!(load(job, "seed", &[2]), [0, 1]);
+        save_seeds(job, 2, [None, Some(8), Some(8)]).unwrap();
         assert_eq!(load(job, "seed", &[2]), [0, 8]);
     });
     rig.job(3, |job, _| {

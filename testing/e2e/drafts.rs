@@ -7,7 +7,7 @@ use sheaf::{Format, Status};
 use sheaf_coordinator::{Draft, DraftAccess, DraftChange, OpenFlags};
 use sheaf_core::draft::{JobDraft, Revision, Writers};
 use sheaf_core::extents::Extents;
-use sheaf_core::folder::{DRAFTS_DIR, run_dir};
+use sheaf_core::folder::{DRAFTS, run_dir};
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{ByteRange, FileName, Rank, RunId, SheafError};
 use sheaf_local::CommandClient;
@@ -107,8 +107,12 @@ fn newest(rig: &Rig) -> Vec<u8> {
     bytes
 }
 
-fn drafts(rig: &Rig) -> PathBuf {
-    rig.store().join(DRAFTS_DIR)
+/// The files of all drafts, and their pointers.
+fn files_of_drafts(rig: &Rig) -> Vec<PathBuf> {
+    let mut files = files_under(&rig.store());
+    let is_of_draft = |part: &str| part == DRAFTS || part.starts_with("trash-");
+    files.retain(|path| path.iter().any(|part| is_of_draft(&part.to_string_lossy())));
+    files
 }
 
 fn rig() -> Rig {
@@ -136,7 +140,7 @@ fn open_and_close_at_any_moment(format: Format) {
         (0..OPENS).for_each(|index| _ = threads.spawn(move || open_repeatedly(index)));
     });
     assert_eq!(newest(&rig), [b'x'; (OPENS * ROUNDS) as usize]);
-    assert_eq!(files_under(&drafts(&rig)), Vec::<PathBuf>::new());
+    assert_eq!(files_of_drafts(&rig), Vec::<PathBuf>::new());
 }
 
 #[test]
@@ -145,10 +149,10 @@ fn members_catch_up_with_a_commit_that_the_draft_has_no_note_of() {
     let mut first = Open::new(&rig, WRITER);
     let mut second = Open::new(&rig, WRITER);
     first.put(0, b'a');
-    let before = files_under(&drafts(&rig));
+    let before = files_of_drafts(&rig);
     first.client.runtime.block_on(first.draft.commit_and_leave(0)).unwrap();
     // Without its last record, the draft is as if the first had paused just after its commit.
-    let mut added = files_under(&drafts(&rig));
+    let mut added = files_of_drafts(&rig);
     let is_record =
         |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().parse::<u64>().is_ok();
     added.retain(|path| !before.contains(path) && is_record(path));
@@ -219,7 +223,7 @@ fn a_sweep_frees_a_draft_only_when_all_its_members_are_dead() {
     let sweeper = client(&rig);
     let is_left_by_a_sweep = || {
         sweeper.runtime.block_on(sweeper.store.reclaim()).unwrap();
-        !files_under(&drafts(&rig)).is_empty()
+        !files_of_drafts(&rig).is_empty()
     };
     let mut first = Open::new(&rig, WRITER);
     let second = Open::new(&rig, WRITER);

@@ -28,7 +28,9 @@ fn damage_each_file(format: Format, damage: impl Fn(&Path, &Rig) -> Vec<PathBuf>
             let dir = rig.store().join(format!("f.sheaf/{}", image.number));
             damaged.iter().any(|path| path.starts_with(&dir))
         };
-        leaving_alone(&rig.store().join("f.sheaf"), || {
+        let holders = images.iter().filter(|image| holds_it(image));
+        let holders = Vec::from_iter(holders.map(|image| PathBuf::from(image.number.to_string())));
+        only_noting_rot(&rig.store().join("f.sheaf"), &holders, || {
             for image in &images {
                 let status = load_numbered(&rig, image).err().map(|error| error.status);
                 let expected = holds_it(image).then_some(Status::Corrupt);

@@ -10,6 +10,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use sheaf::Format;
 use sheaf_core::Outcome;
+use sheaf_core::folder::ROT_NOTE;
 
 use crate::c_program::link;
 use crate::folder::FORMATS;
@@ -118,11 +119,37 @@ pub fn snapshot(dir: &Path) -> BTreeMap<PathBuf, FileStatus> {
 pub fn leaving_alone<T>(dir: &Path, work: impl FnOnce() -> T) -> T {
     let before = snapshot(dir);
     let result = work();
-    let after = snapshot(dir);
+    assert_same(dir, &before, &snapshot(dir));
+    result
+}
+
+/// As [`leaving_alone`], but `work` may add a note of rot to each of the `damaged` directories in `dir`.
+#[track_caller]
+pub fn only_noting_rot(dir: &Path, damaged: &[PathBuf], work: impl FnOnce()) {
+    let before = snapshot(dir);
+    work();
+    let mut after = snapshot(dir);
+    for checkpoint in damaged {
+        let start = checkpoint.join(ROT_NOTE).display().to_string();
+        let count = after.len();
+        after.retain(|path, found| !path.to_string_lossy().starts_with(&start) || found.size > 1);
+        if after.len() + 1 == count {
+            let inode = after[checkpoint].inode;
+            after.insert(checkpoint.clone(), FileStatus { inode, ..before[checkpoint] });
+        }
+    }
+    assert_same(dir, &before, &after);
+}
+
+#[track_caller]
+fn assert_same(
+    dir: &Path,
+    before: &BTreeMap<PathBuf, FileStatus>,
+    after: &BTreeMap<PathBuf, FileStatus>,
+) {
     let differs = |path: &&PathBuf| before.get(*path) != after.get(*path);
     let changed = Vec::from_iter(before.keys().chain(after.keys()).filter(differs));
     assert!(changed.is_empty(), "these have changed in {}: {changed:?}", dir.display());
-    result
 }
 
 /// `restarting.c` as a job of one rank. It restarts from `f`, and saves the next checkpoint.

@@ -231,6 +231,27 @@ fn a_rack_of_two_goes_on_with_one_server_which_takes_over_what_the_other_had() {
 }
 
 #[test]
+fn a_tiny_cluster_with_full_redundancy_can_lose_a_rack_just_after_a_change() {
+    let rig = pairs(1);
+    rig.save_whole("removed", 1, MIB);
+    rig.save_whole("kept", 1, MIB);
+    let runtime = Runtime::new(rig.site(), 1).unwrap();
+    let ledger = Ledger::new(&runtime.host(), sheaf_catalog::connect(&runtime.host(), rig.site()));
+    eventually("the catalog has the racks", || {
+        let policy = runtime.block_on(ledger.peek_policy()).unwrap().unwrap();
+        policy.roster.0.len() == 2 && policy.former_roster.is_none()
+    });
+    let name = FileName::new("removed").unwrap();
+    let seen = runtime.block_on(ledger.file(&name)).unwrap();
+    // This ledger has no servers, so it stops where a repair is between its two swaps.
+    runtime.block_on(ledger.remove(&name, None, &seen)).unwrap().unwrap();
+    assert_eq!(rig.degraded_bytes(), 0);
+
+    kill_all(&rig, &with_role(&rig, Role::Server)[2..]);
+    mentions(&succeeds(&mut rig.sheaf("ls")), &["kept"]);
+}
+
+#[test]
 fn a_removal_that_no_quorum_has_is_shown_to_nobody() {
     let rig = Rig::new();
     let image = rig.save_whole("f", 1, MIB);
@@ -335,7 +356,7 @@ fn servers_that_were_given_up_set_aside_what_only_they_had() {
     kill_all(&rig, &[first, second]);
     rig.destroy(lagging);
     lose_catalog();
-    let bring_back = "rm catalog.? aside.*.keep && mv aside.*.catalog catalog.0 && \
+    let bring_back = "rm -f catalog.? aside.*.keep && mv aside.*.catalog catalog.0 && \
                       for file in aside.*.sealed; do mv $file ${file#aside.}; done";
     for server in [first, second] {
         succeeds(Command::new("sh").args(["-c", bring_back]).current_dir(rig.folder(server)));

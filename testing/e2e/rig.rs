@@ -38,6 +38,22 @@ pub enum Rig {
     Folder(TempDir, FolderOptions),
 }
 
+/// A test that fails keeps its processes' logs.
+impl Drop for Rig {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            return;
+        }
+        let kept = Path::new(SCRATCH).with_file_name("test-logs/end-to-end");
+        let kept = kept.join(self.dir().file_name().unwrap_or_default());
+        fs::create_dir_all(&kept).ok();
+        for log in fs::read_dir(self.dir().join("log")).into_iter().flatten().flatten() {
+            fs::copy(log.path(), kept.join(log.file_name())).ok();
+        }
+        eprintln!("the logs are in {}", kept.display());
+    }
+}
+
 impl Rig {
     pub fn new() -> Self {
         Self::shaped(ClusterShape::default())

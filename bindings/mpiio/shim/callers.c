@@ -88,6 +88,7 @@ void *find_in_program(const char *name) {
 
 struct search {
     const struct function *wanted;
+    size_t count;
     bool is_found;
 };
 
@@ -96,26 +97,39 @@ static _Unwind_Reason_Code compare(struct _Unwind_Context *frame, void *state) {
     void *start = (void *)_Unwind_GetRegionStart(frame);
     Dl_info found;
     if (!start || !dladdr(start, &found)) return _URC_NO_REASON;
-    search->is_found = start == search->wanted->in_program ||
-                       (found.dli_sname && strcmp(found.dli_sname, search->wanted->name) == 0);
+    for (const struct function *it = search->wanted; it < search->wanted + search->count; it++)
+        search->is_found |= start == it->in_program || (found.dli_sname && strcmp(found.dli_sname, it->name) == 0);
     return search->is_found ? _URC_END_OF_STACK : _URC_NO_REASON;
 }
 
-bool is_within(struct function *function) {
+void *address_in_program(struct function *function) {
     if (!function->is_looked_up) {
         function->in_program = find_in_program(function->name);
         function->is_looked_up = true;
     }
-    struct search search = {function, false};
+    return function->in_program;
+}
+
+bool is_within_any(struct function *functions, size_t count) {
+    for (size_t i = 0; i < count; i++) address_in_program(&functions[i]);
+    struct search search = {functions, count, false};
     _Unwind_Backtrace(compare, &search);
     return search.is_found;
 }
 
-bool is_hdf5(void *caller) {
+bool is_within(struct function *function) {
+    return is_within_any(function, 1);
+}
+
+bool is_in_library(void *place, const char *name) {
     Dl_info found;
-    if (!dladdr(caller, &found) || !found.dli_fname) return false;
+    if (!dladdr(place, &found) || !found.dli_fname) return false;
     const char *slash = strrchr(found.dli_fname, '/');
-    return slash && strncmp(slash, "/libhdf5", strlen("/libhdf5")) == 0;
+    return slash && strncmp(slash + 1, name, strlen(name)) == 0;
+}
+
+bool is_hdf5(void *caller) {
+    return is_in_library(caller, "libhdf5");
 }
 
 bool contains_hdf5(void *place) {

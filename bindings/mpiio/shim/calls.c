@@ -12,13 +12,6 @@
  * memory to spare. See journal/mpiio.md. */
 static const char BUFFER_HINT[] = "sheaf_buffer_size";
 
-static int sync_file(struct file *file, void *caller) {
-    file->has_tried_to_sync = true;
-    int class = file->core ? mpi_class(core_sync(file->core)) : sync_path(file);
-    if (class == MPI_SUCCESS) note_hdf5_sync(file, caller);
-    return class;
-}
-
 TAKE_OVER_BOTH(sync, (MPI_File handle), (handle), sync_file(file, __builtin_return_address(0)),
                sync_file(file, __builtin_return_address(0)))
 
@@ -141,7 +134,7 @@ TAKE_OVER(get_byte_offset, (MPI_File handle, MPI_Offset offset, MPI_Offset *byte
 /* A checkpoint that has lost its description has no size, and a program gets an error. But HDF5 asks
  * only whether there is anything to truncate. If it goes on to read instead, that fails. */
 static int get_size(struct file *file, MPI_Offset *size, void *caller) {
-    if (file->mode & MPI_MODE_CREATE && is_hdf5(caller) && core_has_lost_size(file->core)) {
+    if (file->mode & MPI_MODE_CREATE && is_in_hdf5_create(file, caller) && core_has_lost_size(file->core)) {
         *size = 1;
         return MPI_SUCCESS;
     }
@@ -152,8 +145,9 @@ TAKE_OVER(get_size, (MPI_File handle, MPI_Offset *size), (handle, size),
           get_size(file, size, __builtin_return_address(0)))
 TAKE_OVER_BOTH(set_size, (MPI_File handle, MPI_Offset size), (handle, size),
                mpi_class(core_resize(file->core, size, false)), resize_path(file, size))
-TAKE_OVER_ACCESS(preallocate, (MPI_File handle, MPI_Offset size), (handle, size),
-                 mpi_class(core_resize(file->core, size, true)), true, true, NULL)
+TAKE_OVER_BOTH(preallocate, (MPI_File handle, MPI_Offset size), (handle, size),
+               mpi_class(core_resize(file->core, size, true)),
+               ACCESS_PATH(preallocate, (handle, size), true, true, EDIT(EXTEND, size)))
 
 /* MPI has not been told if a draft is to be deleted at the close. */
 static int get_amode(struct file *file, int *mode) {

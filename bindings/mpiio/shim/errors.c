@@ -1,10 +1,12 @@
 /* Error classes, their messages, and error handlers. */
 #include "shim.h"
 
+#include <errno.h>
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <time.h>
 #include <unistd.h>
 
 int mpi_class(int outcome) {
@@ -27,11 +29,23 @@ int mpi_class(int outcome) {
 static _Thread_local struct {
     int class;
     char reason[MPI_MAX_ERROR_STRING];
+    struct timespec time;
 } last_error;
 
 void shim_note_reason(int outcome, const char *text, size_t length) {
     last_error.class = mpi_class(outcome);
     snprintf(last_error.reason, sizeof last_error.reason, "%.*s", (int)length, length ? text : "");
+    clock_gettime(CLOCK_MONOTONIC, &last_error.time);
+}
+
+/* Only one rank knows and prints why a collective call has failed. As a rule it then ends the job itself. */
+void await_reason(void) {
+    enum { PATIENCE_SECONDS = 3 };
+    bool explains_itself = last_error.class == MPI_ERR_NO_SUCH_FILE || last_error.class == MPI_ERR_FILE_EXISTS;
+    if (last_error.class == MPI_SUCCESS || explains_itself || *last_error.reason) return;
+    struct timespec end = last_error.time;
+    end.tv_sec += PATIENCE_SECONDS;
+    while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &end, NULL) == EINTR) continue;
 }
 
 static int add_reason(int result, int code, char *text, int *length) {
@@ -62,8 +76,17 @@ enum { HANDLER_CHANGES_CODE = false };
 /* The code that this thread's last error handler was given, as that has left it. */
 static _Thread_local int handled_code;
 
+static bool has_fatal_handler(MPI_File handle) {
+    MPI_Errhandler handler;
+    if (PMPI_File_get_errhandler(handle, &handler) != MPI_SUCCESS) return false;
+    bool is_fatal = handler == MPI_ERRORS_ARE_FATAL;
+    PMPI_Errhandler_free(&handler);
+    return is_fatal;
+}
+
 int conclude(MPI_File handle, int class) {
     if (class == MPI_SUCCESS || handle == MPI_FILE_NULL) return class;
+    if (has_fatal_handler(handle)) await_reason();
     handled_code = class;
     PMPI_File_call_errhandler(handle, class);
     return HANDLER_CHANGES_CODE ? handled_code : class;

@@ -2,7 +2,9 @@
 #include "shim.h"
 
 #include <stdlib.h>
+#include <unistd.h>
 
+static _Atomic pid_t watched_process;
 static _Atomic bool is_watching, is_finalizing, is_exiting, is_exiting_with_error;
 
 _Atomic bool is_aborting;
@@ -12,6 +14,8 @@ _Atomic bool is_aborting;
 #define ABORT(function, parameters)                                                                \
     int function parameters {                                                                      \
         is_aborting = true;                                                                        \
+        take_doubted_saves_back();                                                                 \
+        await_reason();                                                                            \
         int refusal = NEXT(function)(comm, code);                                                  \
         is_aborting = false;                                                                       \
         return refusal;                                                                            \
@@ -30,6 +34,8 @@ BOTH_NAMES(FINALIZE, Finalize, (void))
 static void note_exit(int status, void *unused __attribute__((unused))) {
     is_exiting_with_error = status != 0;
     is_exiting = true;
+    /* A child that was forked has this handler too. */
+    if (status != 0 && getpid() == watched_process) take_doubted_saves_back();
 }
 
 int __cxa_atexit(void handler(void *), void *argument, void *library);
@@ -45,6 +51,7 @@ static __typeof__(__cxa_atexit) *native_cxa_atexit(void) {
 
 /* Exit handlers run in reverse order, and HDF5 may have registered its own since the last call. */
 void watch_for_exit(void) {
+    if (!is_watching) watched_process = getpid();
     is_watching = true;
     native_on_exit()(note_exit, NULL);
 }

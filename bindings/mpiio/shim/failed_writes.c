@@ -20,14 +20,16 @@ enum { PAUSE_MICROSECONDS = 1000, MOST_PAUSES = 10000 };
 
 _Thread_local struct watch *being_changed;
 _Thread_local uint64_t bytes_written;
-_Thread_local bool is_in_read, is_in_own_write, has_write_failed;
-
-_Atomic bool may_hold_room;
+_Thread_local bool is_in_read, is_in_own_write, has_write_failed, may_be_copying;
 
 static struct watch *_Atomic watches;
 static pthread_rwlock_t watches_lock = PTHREAD_RWLOCK_INITIALIZER;
 
+/* Whether any watch has had a reader. Until then, a call that succeeds costs nothing. */
+static _Atomic bool reads_back;
+
 void start_watch(struct watch *watch) {
+    if (watch->reader) reads_back = true;
     pthread_rwlock_wrlock(&watches_lock);
     watch->next = watches;
     watches = watch;
@@ -93,29 +95,8 @@ static void note_failed_write(int descriptor) {
     }
 }
 
-static bool is_regular(int descriptor) {
-    int number = errno;
-    struct stat found;
-    bool is_so = fstat(descriptor, &found) == 0 && S_ISREG(found.st_mode);
-    errno = number;
-    return is_so;
-}
-
-static bool lacks_room(void) {
-    return errno == ENOSPC || errno == EDQUOT;
-}
-
-/* After a call that has failed with errno, says whether Sheaf has just given up room that it lacked. */
-static bool has_freed_room(void) {
-    int number = errno;
-    bool has_freed = lacks_room() && path_free_room();
-    errno = number;
-    return has_freed;
-}
-
-/* After a call that has failed with errno, pauses and says whether to make it again. */
-static bool is_worth_repeating(int *pauses) {
-    bool may_pass = errno == EINTR || errno == EAGAIN || has_freed_room();
+bool is_worth_repeating(int descriptor, int *pauses) {
+    bool may_pass = errno == EINTR || errno == EAGAIN || has_freed_room(descriptor);
     if (!may_pass || ++*pauses > MOST_PAUSES) return false;
     usleep(PAUSE_MICROSECONDS);
     return true;
@@ -149,7 +130,7 @@ static size_t length_of(struct write asked) {
 
 /* Carries on a write to a draft that has given `written`, and gives the result of the whole. A signal
  * can cut a write short, and Linux cuts each at 2 GiB. */
-static ssize_t finish(struct write asked, ssize_t written) {
+static ssize_t carry_on(struct write asked, ssize_t written) {
     /* The parts of a write that has failed may not be readable. */
     if (!(watches || may_hold_room) || (written >= 0 && (size_t)written >= length_of(asked)))
         return written;
@@ -158,13 +139,53 @@ static ssize_t finish(struct write asked, ssize_t written) {
     if (!is_to_draft && !(may_hold_room && is_regular(asked.descriptor))) return written;
     size_t done = 0;
     for (int pauses = 0; written != 0;) {
-        if (written < 0 && !((is_to_draft || lacks_room()) && is_worth_repeating(&pauses))) break;
+        if (written < 0 && !((is_to_draft || lacks_room()) && is_worth_repeating(asked.descriptor, &pauses))) break;
         if (written > 0) done += written;
         if (done == length_of(asked)) return done;
         written = write_more(asked, done);
     }
     note_failed_write(asked.descriptor);
     return done > 0 ? (ssize_t)done : written;
+}
+
+/* What this thread is reading back. A resize has no parts, and ends `at` its size. */
+static _Thread_local struct {
+    struct write change;
+    bool is_done;
+    enum finding finding;
+} check;
+
+static void check_change(struct watch *watch, int descriptor) {
+    if (!watch->reader || check.is_done) return;
+    check.is_done = true;
+    struct write it = check.change;
+    if (it.at == IMPLIED) it.at = lseek64(descriptor, 0, SEEK_CUR) - length_of(it);
+    check.finding = it.parts ? read_back(watch->reader, it.parts, it.count, it.at) : read_size_back(watch->reader, it.at);
+    if (check.finding == LOST) spoil(watch, descriptor);
+}
+
+static enum finding look_for(struct write change) {
+    if (!reads_back || may_be_copying) return DURABLE;
+    check = (__typeof__(check)){change, false, DURABLE};
+    visit_watches(change.descriptor, check_change);
+    return check.finding;
+}
+
+/* As carry_on, and makes the write again if the file system has lost it. */
+static ssize_t finish(struct write asked, ssize_t written) {
+    for (int tries = 0;; written = write_more(asked, 0)) {
+        written = carry_on(asked, written);
+        if (!reads_back || written <= 0 || (size_t)written < length_of(asked)) return written;
+        enum finding finding = look_for(asked);
+        /* A loss has spoiled the draft. After an error ROMIO would keep its lock, and hang the other ranks. */
+        if (finding != MISSING) return written;
+        /* A descriptor of the program's may append, or share its offset. */
+        if ((asked.at == IMPLIED && !being_changed) || !is_worth_making_again(finding, &tries)) break;
+        if (asked.at == IMPLIED) asked.at = lseek64(asked.descriptor, 0, SEEK_CUR) - written;
+    }
+    note_failed_write(asked.descriptor);
+    errno = EIO;
+    return -1;
 }
 
 #define WATCH(function, parameters, arguments, parts, count, at)                                   \
@@ -198,7 +219,7 @@ static void note_loss(int descriptor) {
 static bool must_repeat(int descriptor, int result, int *pauses, void note_failure(int descriptor)) {
     if (result == 0 || !is_draft(descriptor)) return false;
     /* A sync that has found no room has dropped its pages, and would succeed the next time. */
-    if (!lacks_room() && is_worth_repeating(pauses)) return true;
+    if (!lacks_room() && is_worth_repeating(descriptor, pauses)) return true;
     /* These are the caller's mistakes, and lose nothing. */
     if (errno != EINVAL && errno != EBADF) note_failure(descriptor);
     return false;
@@ -216,24 +237,51 @@ static bool must_repeat(int descriptor, int result, int *pauses, void note_failu
 
 WATCH_CHANGE(fsync, (int file), (file))
 WATCH_CHANGE(fdatasync, (int file), (file))
-WATCH_CHANGE(ftruncate, (int file, off_t size), (file, size))
-WATCH_CHANGE(ftruncate64, (int file, off64_t size), (file, size))
+
+/* Inlined, so that a profiler beneath finds the wrapper on the stack, and its true caller above that. */
+static inline __attribute__((always_inline)) int resize(int file, off64_t size, int native(int, off64_t)) {
+    enum finding finding;
+    int result, pauses = 0, tries = 0;
+    do {
+        do result = native(file, size);
+        while (must_repeat(file, result, &pauses, note_loss));
+        finding = result == 0 ? look_for((struct write){file, NULL, 0, size}) : DURABLE;
+    } while (is_worth_making_again(finding, &tries));
+    if (finding == DURABLE) return result;
+    note_loss(file);
+    return -1;
+}
+
+#define WATCH_RESIZE(function)                                                                     \
+    int watched_##function(int file, off64_t size) __asm__(#function);                             \
+    int watched_##function(int file, off64_t size) {                                               \
+        return resize(file, size, NEXT(function));                                                 \
+    }
+
+WATCH_RESIZE(ftruncate)
+WATCH_RESIZE(ftruncate64)
 
 /* To write pieces with gaps, MPI first reads the gaps. If that fails it drops the write, and
  * MPICH's MPI_File_iwrite_all does not tell. That call may read in any later wait, so every failure
  * counts unless the program itself is reading.
  *
- * MPI calls pread. This library's copy calls pread64, and copes with its own failures. */
-ssize_t watched_pread(int file, void *bytes, size_t size, off_t at) __asm__("pread");
-ssize_t watched_pread(int file, void *bytes, size_t size, off_t at) {
-    for (int pauses = 0;;) {
-        ssize_t length = NEXT(pread)(file, bytes, size, at);
-        if (length >= 0 || is_in_read || !is_draft(file)) return length;
-        if (is_worth_repeating(&pauses)) continue;
-        visit_watches(file, spoil);
-        return length;
+ * MPI calls pread and its kin. This library's copy calls pread64, and copes with its own failures. */
+#define WATCH_READ(function, parameters, arguments, whole, extent)                                  \
+    ssize_t watched_##function parameters __asm__(#function);                                      \
+    ssize_t watched_##function parameters {                                                        \
+        for (int pauses = 0;;) {                                                                   \
+            ssize_t length = NEXT(function) arguments;                                             \
+            if (length >= 0 && reads_back && !is_in_read && is_draft(file))                        \
+                note_read_for_write(whole, extent, at);                                            \
+            if (length >= 0 || is_in_read || !is_draft(file)) return length;                       \
+            if (is_worth_repeating(file, &pauses)) continue;                                       \
+            visit_watches(file, spoil);                                                            \
+            return length;                                                                         \
+        }                                                                                          \
     }
-}
+
+WATCH_READ(pread, (int file, void *bytes, size_t size, off_t at), (file, bytes, size, at), bytes, size)
+WATCH_READ(preadv, (int file, const struct iovec *parts, int count, off_t at), (file, parts, count, at), NULL, 0)
 
 /* Nonblocking writes. */
 
@@ -268,12 +316,13 @@ static void count_end(struct watch *watch, int descriptor) {
         struct iovec part = {(void *)block->aio_buf, block->aio_nbytes};                           \
         struct write asked = {block->aio_fildes, &part, 1, block->aio_offset};                     \
         errno = number;                                                                            \
-        if (has_freed_room() && finish(asked, -1) == (ssize_t)part.iov_len) {                      \
+        if (has_freed_room(asked.descriptor) && finish(asked, -1) == (ssize_t)part.iov_len) {      \
             block->__return_value = part.iov_len;                                                  \
             number = block->__error_code = 0;                                                      \
         }                                                                                          \
+        if (!number) block->__return_value = finish(asked, block->__return_value);                 \
+        if (!number && block->__return_value < 0) number = block->__error_code = errno;            \
         if (number) visit_watches(asked.descriptor, spoil);                                        \
-        else block->__return_value = finish(asked, block->__return_value);                         \
         return number;                                                                             \
     }                                                                                              \
     ssize_t watched_aio_return##suffix(struct aiocb##suffix *block) __asm__("aio_return" #suffix); \

@@ -4,6 +4,22 @@
  * its files when its own is deleted. So this library sets its attribute as soon as MPI starts. */
 #include "shim.h"
 
+#include <sched.h>
+#include <unistd.h>
+
+_Atomic pid_t rank_process;
+
+/* Each look costs a server a request, and thousands of ranks may be waiting. */
+enum { FIRST_PAUSE_MICROSECONDS = 2000, LONGEST_PAUSE_MICROSECONDS = 512000 };
+
+void pause_in_mpi(int *microseconds) {
+    if (*microseconds < LONGEST_PAUSE_MICROSECONDS) *microseconds = *microseconds ? 2 * *microseconds : FIRST_PAUSE_MICROSECONDS;
+    /* MPI must be kept going all the while: another rank may first need a message that this one
+     * has buffered, and each call sends only a part of a large one. */
+    for (double end = PMPI_Wtime() + *microseconds * 1e-6; PMPI_Wtime() < end; sched_yield())
+        PMPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_COMM_WORLD, &(int){0}, MPI_STATUS_IGNORE);
+}
+
 static int at_finalize(MPI_Comm comm __attribute__((unused)), int key __attribute__((unused)),
                        void *value __attribute__((unused)), void *state __attribute__((unused))) {
     finalize_files();
@@ -17,6 +33,8 @@ static int after_init(int class) {
     if (class == MPI_SUCCESS && key == MPI_KEYVAL_INVALID) {
         PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, at_finalize, &key, NULL);
         PMPI_Comm_set_attr(MPI_COMM_SELF, key, NULL);
+        is_rank = true;
+        rank_process = getpid();
         read_routes();
         enter_job();
     }

@@ -162,6 +162,7 @@ static void find_main_handle(struct file *second, MPI_Info info) {
         if ((it->given_hints == info || it->earlier_hints == info) && it->tally == second->tally) {
             second->is_for_independent_mode = true;
             second->common = it->core;
+            second->common_path = it->path;
         }
     pthread_rwlock_unlock(&files_lock);
 }
@@ -186,6 +187,7 @@ void route_alone(const char *path, struct route *route) {
     if (route->kind == LEFT_TO_MPI) find_twin(tally_of(path), route, NULL);
     /* The job may have it open by another path, or on other ranks. */
     if (route->kind == LEFT_TO_MPI && path_is_open(path, own_job_name)) route->kind = ORDINARY;
+    route_around_subfiling(path, route);
 }
 
 struct route route_together(MPI_Comm comm, const char *path) {
@@ -233,14 +235,46 @@ static void abandon(struct file *file) {
 }
 
 /* MPI_Abort gives up the saves that are under way, whatever the exit handlers then do. */
-static void abandon_if_aborting(struct file *file) {
+static void abandon_if_incomplete(struct file *file) {
     bool writes = is_open(file) && !(file->mode & MPI_MODE_RDONLY);
-    if (is_aborting && writes && !file->is_opened_after_abort) abandon(file);
+    bool is_given_up = is_aborting && !file->is_opened_after_abort;
+    bool lacks_bytes = file->has_lost_read || (is_pnetcdf_dropping_requests && file->is_main_handle);
+    if (writes && (is_given_up || lacks_bytes)) abandon(file);
+}
+
+/* A program that has only a session lacks MPI_COMM_WORLD and MPI_COMM_SELF, without which its job has no name. */
+static bool has_only_a_session(void) {
+    int is_initialized;
+    PMPI_Initialized(&is_initialized);
+    return !is_initialized;
+}
+
+/* For such a program. Says whether the file can be left to MPI, and tells the user if it is Sheaf's. */
+static bool admit_in_session(const char *path) {
+    struct route route;
+    find_route(path, &route);
+    if (route.kind == ORDINARY || route.kind == STORED)
+        fprintf(stderr, "sheaf: %s %s: the program has not called MPI_Init. Call that too, if it uses sessions\n", path,
+                route.kind == STORED ? "cannot be used" : "is left to MPI, and a crash may leave half of it");
+    return route.kind == LEFT_TO_MPI || route.kind == ORDINARY;
+}
+
+static int open_in_session(MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI_File *handle) {
+    int rank;
+    PMPI_Comm_rank(comm, &rank);
+    int is_admitted = rank == 0 && admit_in_session(path);
+    PMPI_Bcast(&is_admitted, 1, MPI_INT, 0, comm);
+    if (is_admitted) return NATIVE(File_open)(comm, path, mode, info, handle);
+    *handle = MPI_FILE_NULL;
+    return conclude_and_close(MPI_FILE_NULL, MPI_ERR_UNSUPPORTED_OPERATION);
 }
 
 EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI_File *handle)) {
     if (sheaf_name(path) && !is_intracommunicator(comm)) return fail_without_file(MPI_ERR_COMM);
     if (!path || !is_intracommunicator(comm)) return NATIVE(File_open)(comm, path, mode, info, handle);
+    if (has_only_a_session()) return open_in_session(comm, path, mode, info, handle);
+    /* The program is going on. */
+    keep_doubted_saves();
     /* All ranks are here, so all have loaded this library. */
     if (is_whole_job(comm)) meet_whole_job(comm);
 
@@ -261,9 +295,9 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
         return code;
     }
 
-    opened.is_left_to_mpi = !is_open(&opened);
-    if (!opened.is_left_to_mpi && !(mode & MPI_MODE_RDONLY)) watch_for_exit();
-    if (!opened.is_left_to_mpi || opened.is_nameless || opened.watch.inode) {
+    opened.is_left_to_mpi = !is_open(&opened) || (opened.path && path_is_left_to_mpi(opened.path));
+    if (is_open(&opened) && !(mode & MPI_MODE_RDONLY)) watch_for_exit();
+    if (is_open(&opened) || opened.is_nameless || opened.watch.inode) {
         struct file *file = allocate(sizeof *file);
         *file = opened;
         if (file->watch.alarm) start_watch(&file->watch);
@@ -292,6 +326,16 @@ bool pass_failure_on(uint64_t draft) {
     return is_passed;
 }
 
+void sync_other_handles(const struct file *synced) {
+    pthread_rwlock_rdlock(&files_lock);
+    for (struct file *it = files; it; it = it->next) {
+        bool is_same_draft = it->watch.device == synced->watch.device && it->watch.inode == synced->watch.inode;
+        if (it != synced && it->path && is_same_draft && !it->may_hold_writes_back)
+            path_sync_beside(it->path, synced->path);
+    }
+    pthread_rwlock_unlock(&files_lock);
+}
+
 /* A PnetCDF that has written through its second handle only has not aborted. It closes that one first. */
 static void pass_writes_on(const struct file *closed) {
     if (!closed->has_tried_to_write || closed->is_main_handle) return;
@@ -316,11 +360,12 @@ EXPORT(File_close, (MPI_File *handle)) {
     /* These may read the file, so it must still be listed. */
     enum hdf5_close hdf5_close = is_open(file) ? judge_hdf5_close(file, __builtin_return_address(0)) : FINISHED;
     bool is_refused = is_open(file) && is_refused_by_hdf5(file);
+    file->is_doubted = is_open(file) && hdf5_close == FINISHED && is_left_to_h5close(file);
     set_link(file->handle, &file->next);
     file->is_unfinished = hdf5_close != FINISHED;
     /* An ordinary path's draft stays in sight whenever its close fails. */
     if (file->is_unfinished && file->path) abandon(file);
-    if (!file->is_unfinished) abandon_if_aborting(file);
+    if (!file->is_unfinished) abandon_if_incomplete(file);
     pass_writes_on(file);
     bool is_by_pnetcdf_abort = is_open(file) && is_aborted_by_pnetcdf(file);
     file->is_aborted = (is_open(file) && is_aborted_by_netcdf(file)) || is_by_pnetcdf_abort || is_refused;
@@ -360,14 +405,19 @@ static struct file *lowest_file(bool is_due(const struct file *)) {
 
 /* No other thread may be using MPI by now. */
 void finalize_files(void) {
-    for (struct file *file = files; file; file = file->next) abandon_if_aborting(file);
+    for (struct file *file = files; file; file = file->next) {
+        abandon_if_incomplete(file);
+        discount_library_syncs(file);
+    }
     /* All are announced before any is waited for, or two processes could wait for each other. */
     for (struct file *file; (file = lowest_file(is_unannounced));) {
         core_announce_end(file->core);
         file->has_announced_end = true;
     }
-    for (struct file *file; (file = lowest_file(is_open));)
+    for (struct file *file; (file = lowest_file(is_open));) {
         file->final_class = file->core ? finalize_stored(file) : finalize_path(file);
+        file->is_left_to_mpi = false;
+    }
     core_finish();
 }
 
@@ -376,6 +426,9 @@ EXPORT(File_delete, (const char *path, MPI_Info info)) {
     bool ends_abort = just_aborted && path && just_aborted == tally_of(path);
     just_aborted = 0;
     if (ends_abort) return MPI_SUCCESS;
+    if (path && has_only_a_session())
+        return admit_in_session(path) ? NATIVE(File_delete)(path, info)
+                                      : conclude_and_close(MPI_FILE_NULL, MPI_ERR_UNSUPPORTED_OPERATION);
     struct route route = route_together(MPI_COMM_SELF, path);
     if (route.kind == LEFT_TO_MPI) return NATIVE(File_delete)(path, info);
     if (route.kind == REFUSED) return fail_without_file(MPI_ERR_BAD_FILE);
@@ -392,6 +445,19 @@ EXPORT(File_delete, (const char *path, MPI_Info info)) {
     return class == MPI_SUCCESS ? class : fail_without_file(class);
 }
 
+/* Whether this rank must bring the open in step with the draft, at a barrier on a `comm` that is not the file's.
+ * A rank outside the open may write through another one next, and no older write may land on top of that. */
+static bool must_meet_outsiders(const struct file *file, MPI_Comm comm, bool is_over) {
+    /* The job's other opens have HDF5's writes stored for them. */
+    if (file->shows_writes_at_once || is_whole_job(file->comm)) return false;
+    int size, is_inter;
+    PMPI_Comm_size(comm, &size);
+    PMPI_Comm_test_inter(comm, &is_inter);
+    if (size == 1 && !is_inter) return false;
+    /* All the file's ranks have the same overlay. If all are here, the first stores it for them. */
+    return is_over || file->ranks.rank == 0 || !is_whole_job(comm);
+}
+
 static void publish_at_barrier(MPI_Comm comm, bool is_over) {
     pthread_rwlock_rdlock(&files_lock);
     for (struct file *file = files; file && comm != MPI_COMM_NULL; file = file->next) {
@@ -403,6 +469,10 @@ static void publish_at_barrier(MPI_Comm comm, bool is_over) {
         if (!together && file->shows_writes_at_once && (likeness != MPI_UNEQUAL || is_whole_job(file->comm)))
             continue;
         if (!(together && is_over)) core_publish(file->core, together);
+        if (!is_over && likeness == MPI_UNEQUAL && file->ranks.size > 1 && !is_whole_job(comm))
+            core_tell_absent_ranks(file->core);
+        if (likeness == MPI_UNEQUAL && must_meet_outsiders(file, comm, is_over))
+            core_meet_outsiders(file->core, file->ranks.size);
     }
     pthread_rwlock_unlock(&files_lock);
 }

@@ -4,59 +4,45 @@
 
 #include <errno.h>
 #include <stdio.h>
-#include <string.h>
+#include <sys/auxv.h>
 #include <unistd.h>
 
-/* That of version 1. A write that also has the root group is longer. */
-enum { LONGEST_SUPERBLOCK = 100 };
 /* More than a failing H5Fcreate writes, which is at most the superblock's extension and its tables. */
 enum { MOST_SCRAP_BYTES = 1024 };
 
 /* Not H5Fcreate, which also calls the program's error handler. That may close a save. */
 static struct function hdf5_open = {.name = "H5F_open"};
 
-static bool begins_with_signature(const void *buffer, int count, MPI_Datatype type) {
-    char bytes[LONGEST_SUPERBLOCK] = "";
-    PMPI_Pack(buffer, count, type, bytes, sizeof bytes, &(int){0}, MPI_COMM_SELF);
-    return memcmp(bytes, HDF5_SIGNATURE, strlen(HDF5_SIGNATURE)) == 0;
-}
-
-void note_hdf5_write(struct file *file, const void *buffer, MPI_Count count, MPI_Datatype type) {
-    if (!file->may_be_hdf5 || count <= 0 || !type || type == MPI_DATATYPE_NULL) return;
-    MPI_Count type_size, length;
-    PMPI_Type_size_x(type, &type_size);
-    if (type_size <= 0 || __builtin_mul_overflow(count, type_size, &length)) return;
-    /* A close rewrites the superblock although nothing has changed. Whatever else it writes is a change
-     * that HDF5 has held back since the last sync, such as a new dataset. */
-    if (has_end_begun() && length <= LONGEST_SUPERBLOCK && begins_with_signature(buffer, count, type)) return;
-    file->written += length;
-    file->has_changed_since_sync = true;
-}
-
 /* HDF5 has a flag that is set only while it shuts down. A plug-in's HDF5 is found only on the stack.
  * No other library may be opened: if its destructor is the caller, glibc would run its constructors again. */
 static const bool *find_shutdown_flag(void *caller) {
-    static const char FLAG[] = "H5_libterm_g";
+    static struct function symbol = {.name = "H5_libterm_g"};
     Dl_info place;
     void *in_hdf5 = find_caller(caller, is_hdf5);
     void *library = in_hdf5 && dladdr(in_hdf5, &place) ? dlopen(place.dli_fname, RTLD_LAZY | RTLD_NOLOAD) : NULL;
-    const bool *flag = library ? dlsym(library, FLAG) : NULL;
+    const bool *flag = library ? dlsym(library, symbol.name) : NULL;
     if (library) dlclose(library);
-    if (flag) return flag;
+    void *user = flag ? in_hdf5 : find_caller(caller, contains_hdf5);
+    if (!user) return NULL;
+
+    const bool *global = dlsym(RTLD_DEFAULT, symbol.name);
+    if (!global) dlerror();
+    /* If the program uses the flag, as HDF5 2's macros do, the linker gives it a copy, which the library uses too. */
+    if (flag) return global && is_same_object(global, (void *)getauxval(AT_PHDR)) ? global : flag;
 
     /* A process may have two copies of HDF5, and the other's flag says nothing. */
-    flag = find_in_program(FLAG) ?: dlsym(RTLD_DEFAULT, FLAG);
-    return is_same_object(flag, find_caller(caller, contains_hdf5)) ? flag : NULL;
+    flag = address_in_program(&symbol) ?: global;
+    return flag && is_same_object(flag, user) ? flag : NULL;
 }
 
-void note_hdf5_sync(struct file *file, void *caller) {
-    if (!file->may_be_hdf5) return;
-    /* As it shuts down, HDF5 flushes a file that is open twice. That does not show that it is finished. */
-    if (program_end() != GOING_ON) {
-        const bool *is_shutting_down = find_shutdown_flag(caller);
-        if (!is_shutting_down || *is_shutting_down) return;
-    }
-    file->has_changed_since_sync = false;
+bool is_in_hdf5_shutdown(const struct file *file) {
+    return file->hdf5_shutdown_flag && *file->hdf5_shutdown_flag;
+}
+
+/* As it shuts down, HDF5 flushes a file that is open twice. That does not show that it is finished. */
+bool may_be_sync_at_shutdown(const struct file *file) {
+    if (file->hdf5_shutdown_flag) return is_in_hdf5_shutdown(file);
+    return file->may_be_hdf5 && program_end() != GOING_ON;
 }
 
 /* Collective. */
@@ -79,12 +65,11 @@ enum hdf5_close judge_hdf5_close(struct file *file, void *caller) {
     enum program_end end = program_end();
     if (!on_any_rank(file, end != GOING_ON && find_caller(caller, contains_hdf5))) return FINISHED;
 
-    const bool *flag = find_shutdown_flag(caller);
-    bool is_shutting_down = flag && *flag;
-    bool is_programs_own = end == GOING_ON || (flag && !is_shutting_down);
+    bool is_shutting_down = is_in_hdf5_shutdown(file);
+    bool is_programs_own = end == GOING_ON || (file->hdf5_shutdown_flag && !is_shutting_down);
     bool is_touched = file->has_tried_to_write || file->mode & MPI_MODE_CREATE;
     bool has_failed = on_any_rank(file, end == FAILING) && on_any_rank(file, is_touched);
-    if (!has_failed && !(on_any_rank(file, !is_programs_own) && on_any_rank(file, file->has_changed_since_sync)))
+    if (!has_failed && !(on_any_rank(file, !is_programs_own) && on_any_rank(file, file->lacks_flush)))
         return FINISHED;
     /* A program that has HDF5 linked into it also closes files of its own. */
     if (!on_any_rank(file, is_shutting_down || is_hdf5(caller)) && !has_hdf5_signature(file)) return FINISHED;
@@ -94,6 +79,12 @@ enum hdf5_close judge_hdf5_close(struct file *file, void *caller) {
                 has_failed ? "had not closed it before an exit whose status is not known to be 0"
                            : "has ended without closing or flushing it. Call H5Fclose or nc_close first");
     return is_programs_own ? UNFINISHED_BY_PROGRAM : UNFINISHED_BY_HDF5;
+}
+
+/* A program that is giving up calls H5close too, and only its exit will show which kind this is. To put
+ * off the commit until then would hide a whole save from whatever the program does next. */
+bool is_left_to_h5close(struct file *file) {
+    return file->may_be_hdf5 && on_any_rank(file, is_in_hdf5_shutdown(file)) && on_any_rank(file, file->lacks_flush);
 }
 
 static bool had_hdf5_signature(struct file *file, const char *path) {
@@ -109,7 +100,11 @@ static bool had_hdf5_signature(struct file *file, const char *path) {
 }
 
 void look_for_hdf5_create(struct file *file, const char *path) {
+    if (file->may_be_hdf5) file->hdf5_shutdown_flag = find_shutdown_flag(file->opener);
+    file->may_be_netcdf = file->may_be_hdf5 && is_in_netcdf_open();
     if (!file->may_be_hdf5 || !(file->mode & MPI_MODE_CREATE) || file->mode & MPI_MODE_DELETE_ON_CLOSE) return;
+    /* HDF5 empties the file next. If the program ends there, HDF5's close may not write a byte. */
+    file->lacks_flush = true;
     file->is_created_by_hdf5 = is_within(&hdf5_open);
     bool is_hidden = !file->is_created_by_hdf5 && !hdf5_open.in_program && !file->is_main_handle &&
                      find_caller(file->opener, contains_hdf5);
@@ -117,14 +112,31 @@ void look_for_hdf5_create(struct file *file, const char *path) {
     file->may_replace_hdf5 = on_any_rank(file, file->ranks.rank == 0 && had_hdf5_signature(file, path));
 }
 
+bool is_in_hdf5_create(const struct file *file, void *caller) {
+    if (file->may_replace_hdf5) return !file->has_tried_to_write;
+    return file->is_created_by_hdf5 ? is_within(&hdf5_open) : is_hdf5(caller);
+}
+
+static bool is_left_empty(struct file *file) {
+    char bytes[MOST_SCRAP_BYTES];
+    MPI_Status status;
+    int length;
+    if (!file->has_tried_to_write || PMPI_File_read_at(file->handle, 0, bytes, sizeof bytes, MPI_BYTE, &status)) return false;
+    PMPI_Get_count(&status, MPI_BYTE, &length);
+    return length < MOST_SCRAP_BYTES && is_empty_hdf5_file(bytes, length);
+}
+
 /* H5Fcreate opens and empties the file before it has checked all its settings, and some ranks may write.
  * The stack tells its close from that of a file which is meant to be empty, as one of HDF5's split driver
- * may be. Without symbols, the sign is that an HDF5 file is to be replaced by a few bytes with no signature. */
+ * may be. Without symbols, the sign is that an HDF5 file is to be replaced by a few bytes with no signature.
+ * Those of nc_abort have one, but unlike any save of netCDF's they have no content, and were never synced. */
 bool is_refused_by_hdf5(struct file *file) {
     if (!file->may_replace_hdf5) return file->is_created_by_hdf5 && is_within(&hdf5_open);
-    if (on_any_rank(file, file->written > MOST_SCRAP_BYTES) || has_hdf5_signature(file)) return false;
+    if (on_any_rank(file, file->written > MOST_SCRAP_BYTES)) return false;
+    bool may_be_netcdf_abort = !file->has_tried_to_sync && is_from_nameless_netcdf(file->opener) && is_left_empty(file);
+    if (!on_any_rank(file, may_be_netcdf_abort) && has_hdf5_signature(file)) return false;
     if (file->ranks.rank == 0)
         fprintf(stderr, "sheaf: an HDF5 file is kept, since next to nothing was written in its place, as when "
-                        "H5Fcreate fails. To empty such a file, delete it first\n");
+                        "H5Fcreate fails or nc_abort is called. To empty such a file, delete it first\n");
     return true;
 }

@@ -36,7 +36,7 @@ enum { HAS_PRIVATE_BOARD = false };
 
 static _Atomic uint64_t known_name;
 static _Atomic bool has_met, has_won;
-static bool is_board_usable = true;
+static bool is_board_usable = true, has_entered;
 
 /* How many of this process's opens have no name, or have yet to learn whether they get one. */
 static int nameless_opens;
@@ -65,7 +65,13 @@ struct board {
     bool has_failed;
 };
 
-enum subject { LEFT_HAS_COME, RIGHT_HAS_COME, WINNING_SIDE, NAME, ROLL_IS_CALLED, IS_HERE, ROLL_RESULT };
+enum subject {
+    LEFT_HAS_COME, RIGHT_HAS_COME, WINNING_SIDE, NAME,
+    ROLL_IS_CALLED, IS_HERE, ROLL_RESULT,
+    HAS_ENTERED, HAS_LEFT, CENSUS_RESULT,
+};
+/* The results. */
+enum { SOME = 1, ALL };
 
 static void write_key(char key[64], const struct board *board, long match, enum subject subject) {
     snprintf(key, 64, "sheaf-%d-%ld-%d", board->ranks, match, subject);
@@ -76,6 +82,12 @@ static void post(struct board *board, long match, enum subject subject, uint64_t
     write_key(key, board, match, subject);
     snprintf(text, sizeof text, "%" PRIu64, value);
     if (!board->has_failed) board->has_failed = PMPI_Publish_name(key, board->scope, text);
+}
+
+static void withdraw(struct board *board, long match, enum subject subject) {
+    char key[64];
+    write_key(key, board, match, subject);
+    PMPI_Unpublish_name(key, board->scope, "1");
 }
 
 /* Zero if nothing has been posted. */
@@ -263,7 +275,6 @@ static bool comes_soon(struct board *board, long match, enum subject subject) {
 /* Says whether every rank has come here. A rank answers for itself and for those below it in a heap,
  * and only once rank zero is known to be listening. So all that have answered learn one result. */
 static uint64_t call_roll(struct board *board, int rank) {
-    enum { SOME = 1, ALL };
     if (rank == 0) post(board, 0, ROLL_IS_CALLED, true);
     bool are_all_here = comes_soon(board, 0, ROLL_IS_CALLED);
     for (long below = 2L * rank + 1; below <= 2L * rank + 2 && below < board->ranks; below++)
@@ -271,6 +282,40 @@ static uint64_t call_roll(struct board *board, int rank) {
     if (rank == 0) post(board, 0, ROLL_RESULT, are_all_here ? ALL : SOME);
     else if (are_all_here) post(board, rank, IS_HERE, true);
     return are_all_here && await(board, 0, ROLL_RESULT) == ALL;
+}
+
+static uint64_t sign_in(struct board *board, int rank) {
+    post(board, rank, HAS_ENTERED, true);
+    return !board->has_failed;
+}
+
+/* Says whether every rank has signed in, and learns of that. Rank zero decides. A rank that does not find
+ * it there says that it leaves, and looks again. So either rank zero sees that, or the rank waits after all. */
+static uint64_t take_census(struct board *board, int rank) {
+    if (rank == 0) {
+        int found = 1;
+        while (found < board->ranks && look(board, found, HAS_ENTERED) && !look(board, found, HAS_LEFT)) found++;
+        post(board, 0, CENSUS_RESULT, found == board->ranks ? ALL : SOME);
+        /* The others must not wait for a result that never comes. */
+        if (board->has_failed) withdraw(board, 0, HAS_ENTERED);
+        return found == board->ranks && !board->has_failed;
+    }
+    if (!look(board, 0, HAS_ENTERED)) {
+        post(board, rank, HAS_LEFT, true);
+        if (!look(board, 0, HAS_ENTERED)) return false;
+    }
+    /* While rank zero is signed in there is no limit, since MPI_Finalize itself waits for it. */
+    enum { MOST_MISSES = 20 };
+    for (int pause = 0, misses = 0; misses < MOST_MISSES; pause_in_mpi(&pause)) {
+        uint64_t result = look(board, 0, CENSUS_RESULT);
+        if (result) return result == ALL;
+        misses = look(board, 0, HAS_ENTERED) ? 0 : misses + 1;
+    }
+    return false;
+}
+
+bool do_all_ranks_finalize_here(void) {
+    return has_met || (has_entered && at_board(take_census));
 }
 
 /* It counts its own pauses, so a job that was suspended does not give up. */
@@ -291,10 +336,31 @@ static void *end_job_unless_met(void *unused) {
     _exit(1);
 }
 
+typedef int create_group(MPI_Comm comm, MPI_Group ranks, int tag, MPI_Comm *made);
+
+/* Open MPI's MPI_Comm_create_group sends plain messages, which a receive with MPI_ANY_TAG would take. That
+ * matches no negative tag, which only the function beneath accepts. Null if there is none. */
+#ifdef OPEN_MPI
+enum { MEETING_TAG = -27182 };
+
+static create_group *find_way_to_meet(void) {
+    create_group *found = dlsym(RTLD_NEXT, "ompi_comm_create_group");
+    if (!found) dlerror();
+    return found;
+}
+#else
+enum { MEETING_TAG = 27182 };
+#define find_way_to_meet() PMPI_Comm_create_group
+#endif
+
 /* Unlike a collective call on MPI_COMM_WORLD, this cannot be taken for one of the program's by a rank
  * that lacks the setting. But it waits for that rank, and only the end of the process stops it. */
-static void meet_without_board(void) {
-    enum { TAG = 27182 };
+static void meet_without_board(int rank) {
+    create_group *create = find_way_to_meet();
+    if (!create) {
+        if (rank == 0) fprintf(stderr, "sheaf: ignoring SHEAF_EVERY_RANK, which under this MPI needs a name service\n");
+        return;
+    }
     pthread_t timer;
     pthread_attr_t attributes;
     pthread_attr_init(&attributes);
@@ -304,7 +370,7 @@ static void meet_without_board(void) {
     MPI_Group ranks;
     MPI_Comm comm;
     PMPI_Comm_group(MPI_COMM_WORLD, &ranks);
-    PMPI_Comm_create_group(MPI_COMM_WORLD, ranks, TAG, &comm);
+    create(MPI_COMM_WORLD, ranks, MEETING_TAG, &comm);
     meet_whole_job(comm);
     PMPI_Comm_free(&comm);
     PMPI_Group_free(&ranks);
@@ -323,8 +389,9 @@ void enter_job(void) {
      * has no name service or a shared one. See journal/job-names.md. */
     bool is_everywhere = is_on_every_rank();
     if (is_everywhere || !HAS_PRIVATE_BOARD) is_board_usable = at_board(claim_place);
+    has_entered = getenv("SHEAF_PATHS") && at_board(sign_in);
     if (!is_everywhere) return;
-    if (!is_board_usable) return meet_without_board();
+    if (!is_board_usable) return meet_without_board(rank);
     if (at_board(call_roll)) return meet_whole_job(MPI_COMM_WORLD);
     if (rank == 0) fprintf(stderr, "sheaf: ignoring SHEAF_EVERY_RANK, since not every rank has it\n");
 }

@@ -5,6 +5,7 @@
 #include <errno.h>
 #include <limits.h>
 #include <stdatomic.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
@@ -99,9 +100,36 @@ static const char *without_driver(const char *path) {
     return length > 0 && stat(path, &found) != 0 ? path + length : path;
 }
 
+/* ROMIO would otherwise open the file on most ranks only later, when its name may lead to another version. */
+static MPI_Info without_deferred_open(MPI_Info given) {
+    MPI_Info hints;
+    if (given == MPI_INFO_NULL) PMPI_Info_create(&hints);
+    else PMPI_Info_dup(given, &hints);
+    NATIVE(Info_set)(hints, "romio_no_indep_rw", "false");
+    return hints;
+}
+
+/* PnetCDF's second handle must read the version that its first has open, which this `descriptor` leads to. */
+static int open_same_version(struct file *file, MPI_Comm comm, const char *path, MPI_Info info, int descriptor) {
+    struct native_open native = {comm, path, file->mode, info, MPI_FILE_NULL, MPI_SUCCESS, false, false};
+    bool is_open = shim_open_native(&native, NULL, false);
+    struct stat wanted, found;
+    char link[40];
+    if (!is_open || fstat(descriptor, &wanted) != 0 || stat(without_driver(path), &found) != 0 || found.st_ino != wanted.st_ino) {
+        if (is_open) shim_close_native(&native);
+        snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+        native.path = link;
+        shim_open_native(&native, NULL, false);
+    }
+    file->handle = native.handle;
+    return call_deferred_handler(native.code, false);
+}
+
 int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
               enum clobber clobber) {
     struct comm ranks = ranks_of(comm);
+    int descriptor = file->common_path && ranks.size == 1 ? path_version_being_read(file->common_path) : -1;
+    if (descriptor >= 0) return open_same_version(file, comm, path, info, descriptor);
     /* For NC_NOCLOBBER, PnetCDF only looks at the path, where a file that is open may not be yet. */
     int mode = file->mode | (next_creation == NEW ? MPI_MODE_EXCL : 0);
     int is_written = is_written_by_mpi(without_driver(path));
@@ -114,10 +142,13 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         .is_exclusive = mode & MPI_MODE_CREATE && mode & MPI_MODE_EXCL,
         .deletes = file->mode & MPI_MODE_DELETE_ON_CLOSE,
         .is_written_by_mpi = is_written,
+        .is_opened_again = file->is_main_handle,
         .clobber = clobber,
     };
+    if (!request.writes) info = without_deferred_open(info);
     struct native_open native = {comm, path, mode, info, MPI_FILE_NULL, MPI_SUCCESS, false, false};
     int class = mpi_class(path_open(ranks, path, request, &native, &file->path));
+    if (!request.writes) NATIVE(Info_free)(&info);
     if (class != MPI_SUCCESS) return fail_without_file(class);
     /* The job has a draft by a shorter path, so the file could not be left to MPI. */
     if (native.is_too_long) return fail_without_file(MPI_ERR_BAD_FILE);
@@ -132,6 +163,7 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         file->keeps_descriptor = request.writes && kept_descriptors < MOST_KEPT_DESCRIPTORS;
         kept_descriptors += file->keeps_descriptor;
         if (file->keeps_descriptor) path_keep_descriptor(file->path);
+        if (request.writes) file->watch.reader = path_reader(file->path);
     }
     struct stat found;
     path = without_driver(path);
@@ -140,14 +172,16 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
     return call_deferred_handler(native.code, false);
 }
 
-int before_access(struct file *file, struct transfer transfer, const int64_t *size) {
+int before_access(struct file *file, bool together, const struct edit *edit) {
     is_in_own_write = false;
-    const struct comm *ranks = transfer.together ? &file->ranks : NULL;
+    const struct comm *ranks = together ? &file->ranks : NULL;
     if (ranks) begin_collective(file);
-    int class = mpi_class(path_before(file->path, ranks, transfer.writes, size));
+    may_be_copying = true;
+    int class = mpi_class(path_before(file->path, ranks, edit));
+    may_be_copying = false;
     if (ranks) end_collective(file);
-    being_changed = transfer.writes && class == MPI_SUCCESS ? &file->watch : NULL;
-    is_in_read = !transfer.writes && class == MPI_SUCCESS;
+    being_changed = edit && class == MPI_SUCCESS ? &file->watch : NULL;
+    is_in_read = !edit && class == MPI_SUCCESS && !may_move_variables(file);
     bytes_written = 0;
     errno = 0;
     return class;
@@ -191,7 +225,7 @@ int after_start(struct file *file, int code, MPI_Count count, MPI_Datatype type,
 int resize_path(struct file *file, MPI_Offset size) {
     /* The handle keeps the earlier failures, so the watch shows only those of this call. */
     path_after(file->path, false, atomic_exchange(&file->watch.has_failed, false));
-    int code = ACCESS_PATH(set_size, (file->handle, size), true, true, &(int64_t){size});
+    int code = ACCESS_PATH(set_size, (file->handle, size), true, true, EDIT(RESIZE, size));
     bool is_made = code == MPI_SUCCESS && !file->watch.has_failed;
     bool writes = !(file->mode & MPI_MODE_RDONLY);
     begin_collective(file);
@@ -229,7 +263,7 @@ static int end_path(struct file *file, enum ending ending) {
     path_after(file->path, false, file->watch.has_failed || is_unfinished);
     int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed, &is_in_place));
     file->path = NULL;
-    if (!(file->mode & MPI_MODE_RDONLY)) may_hold_room = true;
+    if (!(file->mode & MPI_MODE_RDONLY)) expect_old_versions();
     kept_descriptors -= file->keeps_descriptor;
     if (has_committed) count_file(file->tally, COMMITTED);
     if (is_in_place) count_file(file->tally, WRITTEN_IN_PLACE);
@@ -255,6 +289,7 @@ int close_path(struct file *file, bool is_one_of_several) {
 
     enum ending ending = ending_of(file, is_one_of_several);
     hand_changes_on(file, ending);
+    if (file->is_doubted) path_doubt_close(file->path);
     begin_collective(file);
     bool needs_sync = path_begin_close(file->path, file->ranks, ending);
     /* On Lustre a close takes the error of a failed write-back, and OMPIO drops that. */
@@ -265,6 +300,7 @@ int close_path(struct file *file, bool is_one_of_several) {
     path_after(file->path, false, has_failed);
     /* An MPI may hold writes back until its close, as OMPIO can with the shared pointer. */
     if (needs_sync) path_sync(file->path);
+    if (needs_sync && ending == COMMIT) sync_other_handles(file);
 
     uint64_t draft = path_draft(file->path);
     int class = end_path(file, ending);
@@ -291,7 +327,7 @@ static void remove_replaced(int status, void *unused __attribute__((unused))) {
 
 void remove_replaced_at_exit(void) {
     /* Unless all ranks are known to have loaded this library, a collective call could hang. */
-    if (has_met_whole_job()) path_finalize(ranks_of(MPI_COMM_WORLD));
+    if (do_all_ranks_finalize_here()) path_finalize(ranks_of(MPI_COMM_WORLD));
     if (is_aborting) return;
     finalized_process = getpid();
     on_exit(remove_replaced, NULL);

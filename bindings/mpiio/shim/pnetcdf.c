@@ -10,7 +10,7 @@
 #include <unistd.h>
 
 /* From pnetcdf.h, which need not be installed. */
-enum { NC_NOERR = 0, NC_EFILE = -204, NC_ENOENT = -220, NC_NOCLOBBER = 4 };
+enum { NC_NOERR = 0, NC_EFILE = -204, NC_ENOENT = -220, NC_EPENDING = -236, NC_GET_REQ_ALL = -2, NC_NOCLOBBER = 4 };
 enum { NC_FORMAT_UNKNOWN = -1, NC_FORMAT_NETCDF4 = 3 };
 
 /* Finds PnetCDF's own function. If PnetCDF was loaded by a plug-in, RTLD_NEXT does not find it, so
@@ -28,12 +28,16 @@ static void *in_pnetcdf(const char *name, void *caller) {
 
 _Thread_local enum creation next_creation;
 _Thread_local enum pnetcdf_call pnetcdf_call;
+_Thread_local bool is_pnetcdf_dropping_requests;
 
 /* From version 1.15 on, PnetCDF writes through a driver of its own unless it has this hint. The
  * variable also reaches a PnetCDF that is linked statically, and its last value for a hint wins.
- * It is set whatever the other settings say, because ranks with different drivers would hang. */
+ * It is set whatever the other settings say, because ranks with different drivers would hang.
+ *
+ * With aggregators of its own, PnetCDF opens the file on only those ranks. Each other rank's handle is then
+ * a separate open, whose close would commit a part of the save, and which no refusal of the create reaches. */
 __attribute__((constructor)) static void choose_mpi_driver(void) {
-    static const char hint[] = MARKING_HINT "=1;nc_driver=mpiio";
+    static const char hint[] = MARKING_HINT "=1;nc_driver=mpiio;nc_num_aggrs_per_node=0";
     const char *given = getenv("PNETCDF_HINTS") ?: "";
     size_t length = strlen(given);
     if (length >= strlen(hint) && strcmp(given + length - strlen(hint), hint) == 0) return;
@@ -87,16 +91,39 @@ int ncmpi_delete(const char *path, MPI_Info info) {
     return class == MPI_SUCCESS ? NC_NOERR : class == MPI_ERR_NO_SUCH_FILE ? NC_ENOENT : NC_EFILE;
 }
 
+/* With NC_SHARE PnetCDF also syncs by itself: see library_syncs.c. */
+int ncmpi_sync(int id) {
+    __typeof__(ncmpi_sync) *sync = in_pnetcdf(__func__, __builtin_return_address(0));
+    if (!sync) return NC_EFILE;
+    pnetcdf_call = SYNCING;
+    int status = sync(id);
+    pnetcdf_call = NO_CALL;
+    return status;
+}
+
 /* After independent calls each rank has a second handle. All are to be committed at one stroke. */
 int ncmpi_close(int id) {
     __typeof__(ncmpi_close) *close = in_pnetcdf(__func__, __builtin_return_address(0));
     if (!close) return NC_EFILE;
+    int (*count_requests)(int id, int *count) = in_pnetcdf("ncmpi_inq_nreqs", __builtin_return_address(0));
+    int (*cancel)(int id, int count, int *requests, int *statuses) = in_pnetcdf("ncmpi_cancel", __builtin_return_address(0));
+    int pending = 0, writes = 0;
+    if (count_requests && cancel && count_requests(id, &pending) == NC_NOERR && pending > 0) {
+        /* The file lacks nothing if only reads are dropped. */
+        cancel(id, NC_GET_REQ_ALL, NULL, NULL);
+        is_pnetcdf_dropping_requests = count_requests(id, &writes) != NC_NOERR || writes > 0;
+    }
     pnetcdf_call = CLOSING;
     int status = close(id);
+    is_pnetcdf_dropping_requests = false;
     pnetcdf_call = NO_CALL;
     /* Whether or not PnetCDF has freed any hints, the next deletion is the program's. */
     just_aborted = 0;
-    return status;
+    return status == NC_NOERR && pending > 0 ? NC_EPENDING : status;
+}
+
+bool may_move_variables(const struct file *file) {
+    return file->is_main_handle && !(file->mode & MPI_MODE_RDONLY);
 }
 
 _Thread_local uint64_t just_aborted;
@@ -167,6 +194,15 @@ static struct route route_of_query(const char *path) {
     struct route route = {LEFT_TO_MPI, ""};
     if (path && has_begun && !has_ended) route_alone(path, &route);
     return route;
+}
+
+bool is_in_store(const char *path) {
+    MPI_File handle;
+    if (route_of_query(path).kind != STORED) return false;
+    int class = open_to_look(path, &handle);
+    if (class == MPI_SUCCESS) PMPI_File_close(&handle);
+    /* A file that cannot be opened may still exist, and must not be written over by mistake. */
+    return class != MPI_ERR_NO_SUCH_FILE;
 }
 
 /* ncmpi_open calls this first. PnetCDF's own version reads the local file. So a stored file is read

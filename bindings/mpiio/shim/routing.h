@@ -26,8 +26,14 @@ enum clobber { NO_CLOBBER, TRUNCATE, REMOVE };
 
 struct path_request {
     uint64_t job;
-    bool is_whole_job, writes, creates, is_exclusive, deletes, is_written_by_mpi;
+    bool is_whole_job, writes, creates, is_exclusive, deletes, is_written_by_mpi, is_opened_again;
     enum clobber clobber;
+};
+
+/* A call that may change a file. The `amount` is the length of a write, or else a size. */
+struct edit {
+    enum { WRITE, RESIZE, EXTEND } kind;
+    uint64_t amount;
 };
 
 struct span {
@@ -43,14 +49,17 @@ enum ending { COMMIT, WITH_OTHERS, DELETE, HAND_OVER, ABORT };
 int path_open(struct comm ranks, const char *path, struct path_request request,
               struct native_open *native, struct path_handle **handle);
 uint64_t path_draft(struct path_handle *handle);
+/* MPI's descriptor, if the handle reads the file itself and is_opened_again. Otherwise -1. */
+int path_version_being_read(struct path_handle *handle);
+/* Whether MPI has opened the file itself, for writing. */
+bool path_is_left_to_mpi(struct path_handle *handle);
 bool path_has_changed(struct path_handle *handle);
 /* Makes the close answer for the changes of a handle that has ended with HAND_OVER. */
 void path_take_over_changes(struct path_handle *handle);
 /* The draft as this node sees it. */
 void path_identify(struct path_handle *handle, uint64_t *device, uint64_t *inode);
-/* `ranks` is null in an independent call. `size` is null unless the call sets the size. */
-int path_before(struct path_handle *handle, const struct comm *ranks, bool writes,
-                const int64_t *size);
+/* `ranks` is null in an independent call. `edit` is null for a read. */
+int path_before(struct path_handle *handle, const struct comm *ranks, const struct edit *edit);
 void path_after(struct path_handle *handle, bool was_refused, bool has_failed);
 /* The same for a blocking write. `span` is null if it is not known. */
 void path_after_write(struct path_handle *handle, const struct comm *ranks, const struct span *span,
@@ -63,16 +72,24 @@ struct path_alarm *path_make_alarm(struct path_handle *handle);
 void path_raise_alarm(const struct path_alarm *alarm);
 void path_free_alarm(struct path_alarm *alarm);
 void path_keep_descriptor(struct path_handle *handle);
+/* The descriptor through which changes must be read back until the handle ends, or zero. */
+int path_reader(struct path_handle *handle);
 /* Syncs this rank's changes. If that fails, so does the close. */
 int path_sync(struct path_handle *handle);
 int path_after_sync(struct path_handle *handle, struct comm ranks);
+/* Follows the program's sync of another handle on the same draft. MPI must hold no write of this one's. */
+void path_sync_beside(struct path_handle *handle, struct path_handle *synced);
+/* Has MPI_Finalize take this rank's changes for unsynced. */
+void path_discount_syncs(struct path_handle *handle);
+/* Has the close remembered for take_doubted_saves_back. All ranks call this, or none. */
+void path_doubt_close(struct path_handle *handle);
 /* Frees the handle. Only the first rank is told what became of the file. */
 int path_end(struct path_handle *handle, struct comm ranks, enum ending ending,
              bool *has_committed, bool *has_written_in_place);
 /* Tells the job's later writers of the readers that were opened before it had a name. */
 void path_name_readers(uint64_t job);
-/* Removes the versions that closes have replaced. Says whether a write that found no room may now. */
-bool path_free_room(void);
+/* Removes old versions from the disk of this open file. Says whether a write that found no room may now. */
+bool path_free_room(int descriptor, bool is_rank);
 /* Has all the ranks of the job agree on where they meet as they exit. */
 void path_finalize(struct comm job);
 /* Says that this process has finalized MPI, and is exiting with 0. */

@@ -11,6 +11,7 @@
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <mpi.h>
+#include <sys/types.h>
 
 #include "core.h"
 #include "routing.h"
@@ -21,6 +22,8 @@ struct watch {
     uint64_t device, inode;
     _Atomic bool has_failed;
     struct path_alarm *alarm;
+    /* The handle's descriptor through which changes are read back, or zero. To close one would end MPI's locks. */
+    int reader;
     /* MPI's descriptor, once that has had a nonblocking write, and how many of those have not ended. */
     _Atomic int descriptor, running;
     /* Whether a nonblocking collective write has been begun. Nothing shows its end. */
@@ -37,7 +40,7 @@ struct watch {
 struct file {
     MPI_File handle;
     /* A stored file has the first, and an ordinary path the second. Both are null if it is left to
-     * MPI, or once MPI_Finalize has closed the file, with `final_class` as the result. */
+     * MPI with no guard, or once MPI_Finalize has closed the file, with `final_class` as the result. */
     struct core_file *core;
     struct path_handle *path;
     bool is_left_to_mpi;
@@ -60,6 +63,8 @@ struct file {
     /* An ordinary path that is left to MPI has only the device and the inode, and only if it writes. */
     struct watch watch;
     bool keeps_descriptor;
+    /* Whether it has had a write that MPI may finish only at this handle's own sync: any but a plain blocking one. */
+    _Atomic bool may_hold_writes_back;
     /* Of an ordinary path: see repeated_writes.c. */
     struct path_view {
         enum { WITHOUT_GAPS, WITH_GAPS, UNKNOWN_VIEW } kind;
@@ -74,8 +79,9 @@ struct file {
     _Atomic MPI_Info earlier_hints;
     /* Whether it was opened with those very hints, which only PnetCDF has. */
     bool is_for_independent_mode;
-    /* If so, and the file is stored, that main handle. It is valid only during the open. */
+    /* If so, that main handle, of a stored file or an ordinary path. It is valid only during the open. */
     struct core_file *common;
+    struct path_handle *common_path;
     /* Whether PnetCDF has been kept from emptying the ordinary file before this open. */
     bool is_to_be_emptied;
     /* Whether PnetCDF has created or clobbered it, as all ranks know, and whether this one has since
@@ -86,16 +92,29 @@ struct file {
     void *opener;
     /* Whether it is open as HDF5 writes a file: with MPI_MODE_RDWR, and on no predefined communicator. */
     bool may_be_hdf5;
+    /* Null unless an HDF5 that has symbols has opened it. */
+    const bool *hdf5_shutdown_flag;
     /* Whether it was created with HDF5's own open on the stack. */
     bool is_created_by_hdf5;
     /* Whether it was created over an HDF5 file, by a program whose HDF5 has no symbols. */
     bool may_replace_hdf5;
-    /* If it may be HDF5's: how many bytes this rank has written, and whether any since the last sync. */
+    /* If it may be HDF5's: how many bytes this rank has written. */
     _Atomic uint64_t written;
-    _Atomic bool has_changed_since_sync;
+    /* Whether this rank has created or written it since the last sync that the program asked for. */
+    _Atomic bool lacks_flush;
+    /* Whether a library has synced it by itself since then: see library_syncs.c. */
+    bool is_synced_by_library;
+    /* Whether netCDF has opened it, or is there without the symbols to tell by. */
+    bool may_be_netcdf;
+    /* Whether its first sync may have come through an HDF5 that has no symbols. */
+    bool may_be_nameless_hdf5;
     _Atomic bool has_tried_to_sync;
     /* Whether its close is to fail, and to leave what was written in sight. */
     bool is_unfinished;
+    /* Whether its close must fail for a read. The calls before go on, since PnetCDF's ranks would part ways. */
+    _Atomic bool has_lost_read;
+    /* Whether its close is to be taken back if the program fails next. */
+    bool is_doubted;
     /* Whether its close is to commit nothing, and succeed. */
     bool is_aborted;
     /* Whether an exit handler has opened it during MPI_Abort. */
@@ -134,6 +153,8 @@ struct file *find_file(MPI_File handle);
 bool is_written_by_mpi(const char *path);
 /* Makes the close of PnetCDF's common handle on this draft fail. False if the process has none. */
 bool pass_failure_on(uint64_t draft);
+/* Follows the program's sync or close of an ordinary path. Has it count for the process's other handles on that draft. */
+void sync_other_handles(const struct file *synced);
 /* Before these hints are freed. MPI may give their handle to the program's next ones. */
 void forget_hints(MPI_Info info);
 /* Closes the files that are still open, and commits those whose writes were all synced. */
@@ -155,16 +176,14 @@ int close_stored(struct file *file, bool is_one_of_several);
 int close_path(struct file *file, bool is_one_of_several);
 /* Has an exit with status 0 remove the versions of ordinary files that closes have replaced. */
 void remove_replaced_at_exit(void);
-/* Whether this process has had a part in a close that may have kept such a version. */
-extern _Atomic bool may_hold_room;
 int finalize_stored(struct file *file);
 int finalize_path(struct file *file);
 int resize_path(struct file *file, MPI_Offset size);
 int sync_path(struct file *file);
 int delete_path(const char *path, MPI_Info info);
 /* Around a call of MPI's on an ordinary path. If the first fails, that call must not be made, and the
- * caller sees to the error handler. */
-int before_access(struct file *file, struct transfer transfer, const int64_t *size);
+ * caller sees to the error handler. `edit` is null for a read. */
+int before_access(struct file *file, bool together, const struct edit *edit);
 int after_change(struct file *file, int code);
 int after_read(int code);
 /* Follows after_change, for an independent nonblocking write of `count` of `type`. */
@@ -189,7 +208,7 @@ struct own_write {
     MPI_Datatype type;
 };
 /* In place of before_access and after_change. */
-int before_write(struct file *file, struct own_write *call);
+int before_write(struct file *file, struct own_write *call, const struct edit *edit);
 int after_write(struct file *file, const struct own_write *call, int code);
 /* Follows MPI_File_set_view, which has given `code`. */
 int after_view(struct file *file, int code, MPI_Offset displacement, MPI_Datatype elementary,
@@ -206,8 +225,35 @@ extern _Thread_local struct watch *being_changed;
 extern _Thread_local uint64_t bytes_written;
 /* Whether this thread is in one of the program's reads, whose failure loses nothing. */
 extern _Thread_local bool is_in_read;
+/* Whether it may be copying a file into its draft. Such a copy is read back as a whole. */
+extern _Thread_local bool may_be_copying;
 void start_watch(struct watch *watch);
 void end_watch(struct watch *watch);
+/* After a call that has failed with errno, pauses and says whether to make it again. */
+bool is_worth_repeating(int descriptor, int *pauses);
+
+/* read_back.c */
+
+/* What has become of a change. One that is MISSING can be made again. */
+enum finding { DURABLE, MISSING, LOST };
+struct iovec;
+enum finding read_back(int reader, const struct iovec *parts, int count, off64_t at);
+/* Follows a read of a draft that MPI makes in order to write. */
+void note_read_for_write(const void *buffer, size_t length, off64_t at);
+enum finding read_size_back(int reader, off64_t size);
+/* Pauses, and says whether to make the change again. Sets errno unless it is durable. */
+bool is_worth_making_again(enum finding finding, int *tries);
+
+/* room.c */
+
+/* Whether the job may have kept old versions, and whether this process is one of its ranks. */
+extern _Atomic bool may_hold_room, is_rank;
+/* Sets the first. */
+void expect_old_versions(void);
+bool is_regular(int descriptor);
+/* These follow a call that has failed with errno. The second gives up room that the call has lacked. */
+bool lacks_room(void);
+bool has_freed_room(int descriptor);
 
 /* exits.c */
 
@@ -219,6 +265,13 @@ void watch_for_exit(void);
 enum program_end { GOING_ON, ENDING, FAILING } program_end(void);
 /* This is cheap, but misses the part of an exit that comes before its handlers. */
 bool has_end_begun(void);
+
+/* finalize.c */
+
+/* The process that has started MPI, and not its child. */
+extern _Atomic pid_t rank_process;
+/* Between two looks at what other ranks do. `microseconds` begins at zero, and grows. */
+void pause_in_mpi(int *microseconds);
 
 /* job.c */
 
@@ -240,6 +293,8 @@ bool is_within_job(MPI_Comm comm);
  * on every rank. It also has a name, unless an open is counted that has none. */
 void meet_whole_job(MPI_Comm comm);
 bool has_met_whole_job(void);
+/* Called once, in MPI_Finalize. Whether all ranks have this library. All that ask get the same answer. */
+bool do_all_ranks_finalize_here(void);
 /* In a job that has not met, true for the rank that chose its name, or else for rank zero. */
 bool speaks_for_job(void);
 
@@ -264,6 +319,8 @@ int fail_with_handler(MPI_Errhandler handler, int class);
  * second function calls it, if `code` is an error, and gives the code that the program is to get. */
 void defer_handler(bool is_wanted);
 int call_deferred_handler(int code, bool has_file);
+/* Before this rank ends the job. Gives another the time to print the reason for their last error. */
+void await_reason(void);
 /* MPI's class for what a function of core.h returned. */
 int mpi_class(int outcome);
 /* Has the error handler called, if `class` is an error, and gives it back. */
@@ -307,27 +364,78 @@ struct function {
     _Atomic bool is_looked_up;
     void *_Atomic in_program;
 };
+/* As find_in_program, but it looks only once. */
+void *address_in_program(struct function *function);
 /* Whether this thread is in a call of it. */
 bool is_within(struct function *function);
+bool is_within_any(struct function *functions, size_t count);
+/* Whether `place` is in a shared library whose file's name begins with `name`. */
+bool is_in_library(void *place, const char *name);
 /* Whether `caller` is in HDF5's shared library. */
 bool is_hdf5(void *caller);
 /* Whether `place` is in that, or in a program or library that has HDF5 linked into it. */
 bool contains_hdf5(void *place);
+
+/* stripped.c */
+
+#ifdef __x86_64__
+enum { KNOWS_NAMELESS_FUNCTIONS = true };
+#else
+enum { KNOWS_NAMELESS_FUNCTIONS = false };
+#endif
+/* Whether this thread is known to be in a function that can give this name and message in an error. */
+bool is_within_nameless(const char *name, const char *message);
 
 /* hdf5_closes.c */
 
 #define HDF5_SIGNATURE "\211HDF\r\n\032\n"
 /* Collective. Follows an open, once the file is listed. */
 void look_for_hdf5_create(struct file *file, const char *path);
-/* Before each write, and after each sync that has succeeded. */
-void note_hdf5_write(struct file *file, const void *buffer, MPI_Count count, MPI_Datatype type);
-void note_hdf5_sync(struct file *file, void *caller);
+/* Whether the file's HDF5 is in H5close, or in what it does at a program's end. False if it has no symbols. */
+bool is_in_hdf5_shutdown(const struct file *file);
+/* Whether this call may be H5Fcreate's, which has just opened the file. */
+bool is_in_hdf5_create(const struct file *file, void *caller);
+/* Whether this sync may be one that HDF5 makes as it shuts down. */
+bool may_be_sync_at_shutdown(const struct file *file);
 /* Collective, before a close. Whether the end of the program has left the file unfinished, and if so, who is
  * closing it on this rank. Any file but HDF5's counts as finished. */
 enum hdf5_close { FINISHED, UNFINISHED_BY_PROGRAM, UNFINISHED_BY_HDF5 };
 enum hdf5_close judge_hdf5_close(struct file *file, void *caller);
+/* Collective, before a close that counts as finished. Whether H5close has found the file unflushed. */
+bool is_left_to_h5close(struct file *file);
 /* Collective, before a close. Whether it is that of an H5Fcreate which is failing. */
 bool is_refused_by_hdf5(struct file *file);
+
+/* hdf5_bookkeeping.c */
+
+/* Whether these bytes are all of a file, which has only a root group with nothing in it. */
+bool is_empty_hdf5_file(const void *bytes, size_t length);
+/* Whether a write has only what HDF5 writes at every close. */
+bool is_hdf5_bookkeeping(const void *buffer, MPI_Count count, MPI_Datatype type);
+
+/* subfiling.c */
+
+/* Changes the route of a path that HDF5's subfiling driver is opening, and tells the user. */
+void route_around_subfiling(const char *path, struct route *route);
+
+/* library_syncs.c */
+
+/* Whether this thread is in netCDF's open or create. */
+bool is_in_netcdf_open(void);
+/* Whether the call may have come through a netCDF that has no symbols. */
+bool is_from_nameless_netcdf(void *caller);
+/* Whether the sync that this thread has just made is one for which the program has not asked. */
+bool is_librarys_own_sync(struct file *file, void *caller);
+
+/* flushes.c */
+
+/* How many bytes a write has. If its arguments are bad, that is any number but zero. */
+uint64_t length_of_write(MPI_Count count, MPI_Datatype type);
+/* Before each write. */
+void note_write(struct file *file, const void *buffer, MPI_Count count, MPI_Datatype type);
+int sync_file(struct file *file, void *caller);
+/* Before MPI_Finalize closes the file. Keeps that from committing it for a library's own sync. */
+void discount_library_syncs(struct file *file);
 
 /* next.c */
 
@@ -351,7 +459,11 @@ bool is_linked_with(void *caller, const char *setting);
  * not exist yet, besides what its mode says. */
 enum creation { AS_THE_MODE_SAYS, EMPTIED, NEW };
 extern _Thread_local enum creation next_creation;
-extern _Thread_local enum pnetcdf_call { NO_CALL, OPENING, CLOSING } pnetcdf_call;
+extern _Thread_local enum pnetcdf_call { NO_CALL, OPENING, SYNCING, CLOSING } pnetcdf_call;
+/* Whether this ncmpi_close has found writes pending. It drops them, closes the file, and only then fails. */
+extern _Thread_local bool is_pnetcdf_dropping_requests;
+/* Whether a read that fails may lose bytes. To make room for a header PnetCDF writes what it reads, whatever the result. */
+bool may_move_variables(const struct file *file);
 /* A hint that means nothing, by which local_files.c sees that PnetCDF reads its hints. */
 #define MARKING_HINT "sheaf_mark"
 /* Whether an open with these hints is that of ncmpi_create or ncmpi_open, however that is linked. */
@@ -374,6 +486,8 @@ bool open_for_format(const char *path, int *descriptor);
 bool may_have_hdf5_signature(MPI_File handle);
 /* Opens a stored file for reading, in place of one of PnetCDF's POSIX calls. */
 int open_to_look(const char *path, MPI_File *handle);
+/* Whether the path leads to a stored file that is known to exist. */
+bool is_in_store(const char *path);
 /* Whether this thread's open of a stored file has failed in place of such a call, which would call
  * no error handler. */
 bool is_answer_for_pnetcdf(int class);
@@ -414,19 +528,16 @@ enum clobber take_deferred_clobber(const char *path);
 #define TAKE_OVER(name, parameters, arguments, action)                                            \
     TAKE_OVER_BOTH(name, parameters, arguments, action, NATIVE(File_##name) arguments)
 
-/* Has MPI read an ordinary path, or else it `writes`. `size` is null unless it sets the size. */
-#define ACCESS_PATH(name, arguments, writes, together, size)                                      \
+#define EDIT(kind, amount) (&(struct edit){kind, amount})
+
+/* Has MPI read an ordinary path, or else it `writes`, and makes this `edit`. */
+#define ACCESS_PATH(name, arguments, writes, together, edit)                                      \
     ({                                                                                            \
-        int refusal = before_access(file, (struct transfer){writes, together}, size);             \
+        int refusal = before_access(file, together, writes ? edit : NULL);                        \
         refusal  ? conclude(file->handle, refusal)                                                \
         : writes ? after_change(file, NATIVE(File_##name) arguments)                              \
                  : after_read(NATIVE(File_##name) arguments);                                     \
     })
-
-/* For a function that reads or changes the file. */
-#define TAKE_OVER_ACCESS(name, parameters, arguments, action, writes, together, size)             \
-    TAKE_OVER_BOTH(name, parameters, arguments, action,                                           \
-                   ACCESS_PATH(name, arguments, writes, together, size))
 
 /* MPI 4 has a second function wherever there is a count, for counts past an int. */
 #if MPI_VERSION >= 4

@@ -2,11 +2,7 @@
 #include "shim.h"
 
 #include <pthread.h>
-#include <sched.h>
 #include <stdio.h>
-
-/* Each look at a draft costs the store a read, and thousands of ranks may be waiting. */
-enum { FIRST_PAUSE_MICROSECONDS = 2000, LONGEST_PAUSE_MICROSECONDS = 512000 };
 
 static struct mode read_mode(int bits, enum clobber clobber) {
     int access = bits & (MPI_MODE_RDONLY | MPI_MODE_WRONLY | MPI_MODE_RDWR);
@@ -112,6 +108,7 @@ int close_stored(struct file *file, bool is_one_of_several) {
     bool has_committed = false;
     int outcome = file->is_aborted      ? core_abort(file->core)
                   : file->is_unfinished ? core_close_unfinished(file->core)
+                  : file->is_doubted    ? core_close_in_doubt(file->core, &has_committed)
                                         : core_close(file->core, is_one_of_several, &has_committed);
     int class = conclude_and_close(file->handle, mpi_class(outcome));
     free_handles(file, has_committed);
@@ -122,13 +119,7 @@ int close_stored(struct file *file, bool is_one_of_several) {
  * is no limit, since MPI_Finalize itself waits for their ranks. A barrier would be simpler, but would
  * hang in a job that has ranks without this library. */
 static void await_other_opens(struct file *file) {
-    for (int pause = FIRST_PAUSE_MICROSECONDS; core_must_wait_to_end(file->core);) {
-        /* MPI must be kept going all the while: another rank may first need a message that this one
-         * has buffered, and each call sends only a part of a large one. */
-        for (double end = PMPI_Wtime() + pause * 1e-6; PMPI_Wtime() < end; sched_yield())
-            PMPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_COMM_WORLD, &(int){0}, MPI_STATUS_IGNORE);
-        if (pause < LONGEST_PAUSE_MICROSECONDS) pause *= 2;
-    }
+    for (int pause = 0; core_must_wait_to_end(file->core);) pause_in_mpi(&pause);
 }
 
 /* The stand-in is left to MPI, whose own I/O layer may already have shut down. */

@@ -7,7 +7,9 @@
 
 static int move(struct file *file, struct call call, uint64_t *moved) {
     *moved = 0;
-    return mpi_class(core_transfer(file->core, &call, moved));
+    int class = mpi_class(core_transfer(file->core, &call, moved));
+    if (class != MPI_SUCCESS && !call.transfer.writes && may_move_variables(file)) file->has_lost_read = true;
+    return class;
 }
 
 void report(uint64_t moved, MPI_Status *status) {
@@ -73,14 +75,9 @@ static int end_split(struct file *file, MPI_Status *status) {
     ((struct call){{writes, together}, offset, is_shared, {buffer, count, MPI_Type_c2f(type)}})
 
 /* Begins every transfer, to a stored file or an ordinary path. */
-static void note_transfer(struct file *file, bool writes, const void *buffer, MPI_Count count,
-                          MPI_Datatype type) {
-    if (!writes) return;
-    file->has_tried_to_write = true;
-    note_hdf5_write(file, buffer, count, type);
-}
+#define NOTE_TRANSFER(file, writes) (writes ? note_write(file, buffer, count, type) : (void)0)
 
-#define NOTE_TRANSFER(file, writes) note_transfer(file, writes, buffer, count, type)
+#define THIS_WRITE EDIT(WRITE, length_of_write(count, type))
 
 /* Whether the ranks of an ordinary path may wait for each other in a call of this form. */
 #define MAY_WAIT_blocking true
@@ -114,10 +111,12 @@ static int refuse_later(MPI_File handle, int code, const MPI_Request *request, i
     TAKE_OVER_BOTH(name, parameters, arguments, (NOTE_TRANSFER(file, writes), action), ({          \
         NOTE_TRANSFER(file, writes);                                                               \
         if (writes && !MAY_WAIT_##form) note_nonblocking_write(file, together);                    \
+        if (writes && (is_shared || !MAY_WAIT_##form)) file->may_hold_writes_back = true;          \
         struct own_write call = {together, has_offset, offset, count, type};                       \
         bool is_own = writes && (MAY_WAIT_##form || !together) && !is_shared;                      \
-        struct transfer transfer = {writes, together && MAY_WAIT_##form};                          \
-        int refusal = is_own ? before_write(file, &call) : before_access(file, transfer, NULL);    \
+        const struct edit *edit = writes ? THIS_WRITE : NULL;                                      \
+        int refusal = is_own ? before_write(file, &call, edit)                                     \
+                             : before_access(file, together && MAY_WAIT_##form, edit);             \
         int code = refusal ? REFUSED_##form(NATIVE(File_##name) arguments, together)               \
                    : is_own ? after_write(file, &call, NATIVE(File_##name) arguments)              \
                    : writes ? after_change(file, NATIVE(File_##name) arguments)                    \
@@ -149,8 +148,8 @@ static int after_split_write(struct file *file, int code) {
     TAKE_OVER_BOTH(name, parameters, arguments,                                                    \
                    (NOTE_TRANSFER(file, writes), begin_split(file, call)), ({                      \
         NOTE_TRANSFER(file, writes);                                                               \
-        if (writes) file->watch.is_in_split_write = true;                                          \
-        ACCESS_PATH(name, arguments, writes, true, NULL);                                          \
+        if (writes) file->watch.is_in_split_write = file->may_hold_writes_back = true;             \
+        ACCESS_PATH(name, arguments, writes, true, THIS_WRITE);                                    \
     }))
 
 #define BEGIN_AT_POINTER(name, Count, Buffer, writes, is_shared)                                   \

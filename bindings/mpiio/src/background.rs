@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
 
 use parking_lot::Mutex;
-use sheaf_file::{Collectives, Comm, HandleId, SharedState, lock_together};
+use sheaf_file::{Collectives, Comm, HandleId, OtherOpens, SharedState, lock_together};
 use sheaf_net::os::{block_signals, thread_builder};
 
 use crate::error::{Class, Error, Result};
@@ -61,6 +61,7 @@ impl Worker {
             comm: Comm::new(&ThroughHub, id | 1 << 32, rank, size),
             state: file.open.state().clone(),
             handle: file.open.handle(),
+            other_opens: file.open.other_opens().clone(),
         };
         let connection = Arc::new(Mutex::new(Some(connection)));
         let (queue, messages) = mpsc::channel();
@@ -108,6 +109,7 @@ struct Caller {
     comm: Comm,
     state: SharedState,
     handle: HandleId,
+    other_opens: OtherOpens,
 }
 
 impl Caller {
@@ -139,13 +141,14 @@ impl Caller {
         if let Err(error) = &agreed
             && writes
         {
-            note_partial_write(&mut self.state.lock(), self.handle, error);
+            note_partial_write(&mut self.state.lock(), self.handle, error, true);
         }
         agreed
     }
 
     fn transfer(&self, writes: bool, access: Result<(ViewAccess, UserBuffer)>) -> Result<u64> {
         let (access, buffer) = self.meet(access)?;
+        caught(|| self.other_opens.catch_up(self.comm))??;
         let mut locked = caught(|| lock_together(&self.state, self.comm))?;
         let access: Result<_> = Ok(access);
         // If this stops half way through moving writes, the state notes the loss itself.

@@ -162,7 +162,7 @@ impl File {
     }
 
     pub fn size(&self) -> Result<u64> {
-        self.open.follow_hdf5_writers(Comm::ALONE)?;
+        self.open.other_opens().catch_up(Comm::ALONE)?;
         Ok(sheaf_file::size(self.open.state())?)
     }
 
@@ -172,7 +172,12 @@ impl File {
         let is_valid = self.comm.all_have(size) && size <= MAX_FILE_SIZE;
         let valid = Class::ARGUMENT.unless(is_valid, "ranks must give one size, from 0 to 2^60");
         self.comm.agree(self.permit(true).and(valid))?;
-        Ok(self.open.lock_for(self.comm).resize(self.open.handle(), self.comm, size, only_grows)?)
+        self.open.other_opens().catch_up(self.comm)?;
+        let mut state = match self.comm.size == 1 && !only_grows {
+            true => sheaf_file::lock_for_resize(self.open.state(), size)?,
+            false => self.open.lock_for(self.comm),
+        };
+        Ok(state.resize(self.open.handle(), self.comm, size, only_grows)?)
     }
 
     /// Reads or writes the bytes of an access, and returns how many were moved.
@@ -183,7 +188,7 @@ impl File {
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
         let comm = self.comm_for(together);
-        self.open.follow_hdf5_writers(comm)?;
+        self.open.other_opens().catch_up(comm)?;
         let mut state = match &access {
             Ok(access) if comm.size == 1 => {
                 sheaf_file::lock_for_access(self.open.state(), access, writes)?
@@ -202,13 +207,17 @@ impl File {
 }
 
 /// Notes that a write has failed with an `error` although some of its bytes may have been written.
-/// The file must not be committed then, so the close fails on all ranks.
-pub fn note_partial_write(state: &mut FileState, handle: HandleId, error: &Error) {
+/// The file must not be committed then, so the close fails on all ranks. If it `is_agreed`, all the ranks
+/// of the call have the error already.
+pub fn note_partial_write(state: &mut FileState, handle: HandleId, error: &Error, is_agreed: bool) {
     // A file that is open for reading is so on all ranks, and none has written.
     if error.class != Class::READ_ONLY {
         let why = "a write has failed after a part of it was made";
         state.note_change(handle);
-        state.note_loss(Err(Status::Unavailable.because(why))).ok();
+        match is_agreed {
+            true => _ = state.note_lost_write(Err(Status::Unavailable.because(why))),
+            false => state.note_lost_write_ahead(Status::Unavailable.because(why)),
+        }
     }
 }
 

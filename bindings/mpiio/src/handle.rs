@@ -55,6 +55,10 @@ impl Handle {
         let comm = file.comm;
         let position = if file.mode.append { comm.max(comm.agree(file.size())?) as i64 } else { 0 };
         let hub = Hub::new(comm);
+        if comm.size > 1 && file.mode.writes && !file.mode.is_hdf5 {
+            let counter = hub.counter(comm);
+            file.open.lock_for(comm).expect_news(comm, counter);
+        }
         let needs_agreements = comm.size > 1 && hub.connection_for_calls().is_none();
         Ok(Self {
             worker: None,
@@ -263,7 +267,7 @@ impl Handle {
         if let Err(error) = &moved
             && writes
         {
-            note_partial_write(&mut self.file.open.lock(), self.file.open.handle(), error);
+            note_partial_write(&mut self.file.open.lock(), self.file.open.handle(), error, false);
         }
         if let Some(agreements) = &mut self.agreements {
             agreements.start(moved.clone(), completion.clone());
@@ -321,7 +325,7 @@ impl Handle {
             && writes
         {
             // Another rank may have written its part, or this one may have lost its lock too soon.
-            note_partial_write(&mut file.open.lock(), file.open.handle(), error);
+            note_partial_write(&mut file.open.lock(), file.open.handle(), error, true);
         }
         moved
     }

@@ -25,6 +25,7 @@ mod handle;
 mod hub;
 mod layout;
 mod mpi;
+mod regrets;
 mod routes;
 mod routing;
 mod settings;

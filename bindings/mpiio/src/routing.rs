@@ -5,17 +5,20 @@
 use std::collections::BTreeSet;
 use std::ffi::{CStr, CString, OsStr, c_char, c_int, c_void};
 use std::io::Write;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 
 use parking_lot::Mutex;
+use sheaf_core::open_file::Edit;
 use sheaf_file::Comm;
-use sheaf_paths::{Access, Alarm, Ending, ErrorKind, MpiFile, Place, Request, Route, Span};
+use sheaf_paths::{Alarm, Ending, ErrorKind, MpiFile, Place, Request, Route, Span};
 
 use crate::error::{Class, Error, Result};
 use crate::ffi::guarded;
 use crate::mpi::MpiComm;
+use crate::regrets::{self, Regret};
 use crate::routes::ROUTES;
 
 type Handle = Mutex<sheaf_paths::Handle>;
@@ -115,6 +118,7 @@ struct FoundRoute {
 #[unsafe(no_mangle)]
 extern "C" fn read_routes() {
     LazyLock::force(&ROUTES);
+    sheaf_paths::name_launch_by(sheaf::drafts::name_of_launch);
     // The routes name a file by its path from the store, so both must mean the same folder.
     sheaf_file::start();
 }
@@ -171,6 +175,16 @@ extern "C" fn path_draft(handle: &Handle) -> u64 {
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn path_version_being_read(handle: &Handle) -> c_int {
+    handle.lock().being_read.unwrap_or(-1)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn path_is_left_to_mpi(handle: &Handle) -> bool {
+    handle.lock().is_left_to_mpi()
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn path_has_changed(handle: &Handle) -> bool {
     handle.lock().has_changed()
 }
@@ -188,20 +202,10 @@ extern "C" fn path_identify(handle: &Handle, device: &mut u64, inode: &mut u64) 
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn path_before(
-    handle: &Handle,
-    comm: Option<&MpiComm>,
-    writes: bool,
-    size: Option<&u64>,
-) -> c_int {
+extern "C" fn path_before(handle: &Handle, comm: Option<&MpiComm>, edit: Option<&Edit>) -> c_int {
     guarded(|| {
-        let access = match size {
-            Some(size) => Access::Resize(*size),
-            None if writes => Access::Write,
-            None => Access::Read,
-        };
         let mut handle = handle.lock();
-        let ready = handle.before(comm.map(|comm| (*comm).into()), access);
+        let ready = handle.before(comm.map(|comm| (*comm).into()), edit.copied());
         let obstacle = handle.obstacle.take();
         say_unprotected(handle.place(), obstacle);
         handle.notice.take().into_iter().for_each(say_once);
@@ -255,6 +259,11 @@ extern "C" fn path_keep_descriptor(handle: &Handle) {
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn path_reader(handle: &Handle) -> c_int {
+    handle.lock().reader().map_or(0, AsRawFd::as_raw_fd)
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn path_sync(handle: &Handle) -> c_int {
     guarded(|| handle.lock().sync().map_err(translate))
 }
@@ -262,6 +271,25 @@ extern "C" fn path_sync(handle: &Handle) -> c_int {
 #[unsafe(no_mangle)]
 extern "C" fn path_after_sync(handle: &Handle, comm: MpiComm) -> c_int {
     guarded(|| handle.lock().after_sync(comm.into()).map_err(translate))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn path_sync_beside(handle: &Handle, synced: &Handle) {
+    let is_by_whole_job = synced.lock().is_whole_job();
+    // Another thread may be in a collective call on it, which waits for a rank that waits for this one.
+    if let Some(mut handle) = handle.try_lock() {
+        handle.sync_beside(is_by_whole_job);
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn path_discount_syncs(handle: &Handle) {
+    handle.lock().discount_syncs();
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn path_doubt_close(handle: &Handle) {
+    handle.lock().doubt_close();
 }
 
 #[unsafe(no_mangle)]
@@ -274,10 +302,9 @@ extern "C" fn path_end(
 ) -> c_int {
     guarded(|| {
         let handle = handle.into_inner();
-        let place = handle.place().clone();
         let ended = handle.end(comm.into(), ending).map_err(translate)?;
-        say_unprotected(&place, ended.obstacle);
-        ended.notice.into_iter().for_each(say_once);
+        ended.notices.into_iter().for_each(say_once);
+        ended.regret.map(Regret::Ordinary).into_iter().for_each(regrets::remember);
         *has_committed = ended.has_committed;
         *has_written_in_place = ended.has_written_in_place;
         Ok(())
@@ -290,8 +317,8 @@ extern "C" fn path_name_readers(job: u64) {
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn path_free_room() -> bool {
-    sheaf_paths::free_room_for_write()
+extern "C" fn path_free_room(writing: BorrowedFd, is_rank: bool) -> bool {
+    sheaf_paths::free_room_for_write(writing, is_rank)
 }
 
 #[unsafe(no_mangle)]

@@ -46,7 +46,7 @@ class FlatClients(Rig):
         self.assertEqual((outcomes, self.checkpoints()), ({"other"}, {"state": [1]}))
         self.assertIn("does not match its checksums", said)
         self.assertEqual(self.write("c", 0, 4 << 20), ({"success"}, ""))
-        self.assertEqual(list(self.store.glob(".sheaf/drafts/*/*/records")), [])
+        self.assertEqual(list(self.store.glob("**/drafts/*/records")), [])
 
     def test_a_serial_write_is_never_passed_over_in_silence(self):
         self.compile("mpicc.mpich", "path_writer.c")

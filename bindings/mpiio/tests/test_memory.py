@@ -1,5 +1,6 @@
 """Ranks that move bytes in separate calls share their node's memory, and never wait for it in vain."""
 
+import itertools
 import os
 import re
 import select
@@ -53,15 +54,17 @@ def stopped(ids):
             os.kill(process, signal.SIGCONT)
 
 
-def measure(ids):
+def measure(ids, samples=True):
     """Three figures for the ranks of one node.
 
-    The first is their sum of proportional set sizes now. The kernel keeps no peak of that, so the
+    The first is their sum of proportional set sizes now, if it `samples` that. The kernel keeps no peak of it, so the
     second is the sum of their private peaks since the last call. The third is of resident peaks.
+
+    Those sums also add peaks that came in turn. So the ranks stay stopped while the first figure is read, which is slow.
     """
-    proportional = sum(sizes(process, "smaps_rollup")["Pss"] for process in ids)
     # A peak between the reading and the reset would be lost.
     with stopped(ids):
+        proportional = sum(sizes(process, "smaps_rollup")["Pss"] for process in ids if samples)
         each = [sizes(process, "status") for process in ids]
         for process in ids:
             Path(f"/proc/{process}/clear_refs").write_text("5")
@@ -98,10 +101,11 @@ class Memory(Rig):
         before = peak = measure(ids)
         self.release(job)
         deadline, is_done = time.monotonic() + TIMEOUT, False
+        samples = itertools.cycle([True, False, False, False, False])
         while not is_done:
             self.assertLess(time.monotonic(), deadline)
-            is_done = select.select([job.stdout], [], [], 0.05)[0]
-            peak = list(map(max, peak, measure(ids)))
+            is_done = select.select([job.stdout], [], [], 0.02)[0]
+            peak = list(map(max, peak, measure(ids, next(samples))))
         self.assertEqual(job.read_line(), "done\n")
         sampled, private, resident = (most - least for most, least in zip(peak, before))
         aggregator = 0 if self.aggregators else 256

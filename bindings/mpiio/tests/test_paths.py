@@ -469,6 +469,9 @@ class Settings(Writers):
         dead = self.start(*launch, "-n", 1, "env", layer, *writer, ":", "-n", 1, "env", *writer)
         os.kill(int(dead.read_line()), signal.SIGKILL)
         self.assertRegex(dead.communicate(timeout=TIMEOUT)[1], "state is left to MPI.*SHEAF_EVERY_RANK", "the first job")
+        # The dead job stops all others until its mark is removed.
+        [mark] = self.dir.glob("sheaf-incomplete/state.*.previous")
+        mark.unlink()
         for rank in [1, 0]:
             # No bytes of the dead job can appear in a file that has been removed since.
             self.file.unlink(missing_ok=True)

@@ -10,6 +10,7 @@ exception is passed on as it is. Only the native count of calls tells the two ca
 import os
 import uuid
 from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Protocol, Self, TypeAlias, TypeVar
 
 import numpy as np
@@ -35,7 +36,7 @@ class Communicator(Protocol):
 
     def Get_rank(self) -> int: ...
     def Get_size(self) -> int: ...
-    def bcast(self, obj: Any) -> Any: ...
+    def Bcast(self, buf: Any) -> None: ...
 
 
 class Checkpoint:
@@ -104,7 +105,10 @@ class Job:
         """
         if comm is None:
             return cls(_native.Job(None))
-        return cls.join_as(comm.bcast(f"/{uuid.uuid4()}"), comm.Get_rank(), comm.Get_size())
+        # Ranks in C and Fortran take part in the same broadcast: 512 bytes, padded with zeros.
+        name = bytearray(f"/{uuid.uuid4()}".encode().ljust(512, b"\0"))
+        comm.Bcast(name)
+        return cls.join_as(name.rstrip(b"\0").decode(), comm.Get_rank(), comm.Get_size())
 
     @classmethod
     def join_as(cls, name: str, rank: int, size: int) -> Self:
@@ -271,7 +275,8 @@ def _refusal(error: BaseException) -> tuple[str, bool]:
 
 
 def cluster_file(cluster: Cluster) -> str | None:
-    return os.path.abspath(cluster) if cluster else None
+    # `abspath` would drop `link/..` as text, and so lead elsewhere than the kernel does.
+    return str(Path(cluster).absolute()) if cluster else None
 
 
 def as_bytes(buffer: "ReadableBuffer") -> memoryview:

@@ -1,5 +1,6 @@
 """Dimension names and attributes, to and from the plain lists that the native part takes."""
 
+import math
 from collections.abc import Mapping, Sequence
 from typing import Any, TypeAlias
 
@@ -29,11 +30,19 @@ def _plain(name: str, value: object) -> PlainValue:
     numbers = np.atleast_1d(np.asarray(value))
     if numbers.ndim > 1 or numbers.dtype.kind not in "biuf":
         raise TypeError(f"its attribute {name} must be a text, a number or a list of numbers")
-    if numbers.dtype.kind == "f":
-        return [float(number) for number in numbers]
-    if any(int(number) >= 2**63 for number in numbers):
-        raise ValueError(f"its attribute {name} is 2^63 or more")
-    return [int(number) for number in numbers]
+    # The type that numpy finds for a mixed list may have rounded some of its items.
+    items = value if isinstance(value, Sequence) else numbers
+    if any(isinstance(part, np.ma.MaskedArray) and np.any(part.mask) for part in (value, *items)):
+        raise ValueError(f"its attribute {name} has masked numbers, which would be saved without their mask")
+    exact = [np.asarray(item).item() for item in items]
+    if all(isinstance(number, int) for number in exact):
+        if any(number >= 2**63 for number in exact):
+            raise ValueError(f"its attribute {name} is 2^63 or more")
+        return [int(number) for number in exact]
+    for number in exact:
+        if float(number) != number and not math.isnan(number):
+            raise ValueError(f"its attribute {name} has {number}, which a float64 would round")
+    return [float(number) for number in exact]
 
 
 def numpy_attrs(attrs: PlainAttrs) -> dict[str, Any]:

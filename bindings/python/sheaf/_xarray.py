@@ -88,7 +88,10 @@ class _Store(AbstractDataStore):
         dims = stored.dims or [f"{name}_dim_{axis}" for axis in range(len(stored.shape))]
         cells = _LazySelection(_LazyArray(self._location, self._checkpoint, name))
         attrs = dict(stored.attrs)
-        if stored.dtype.kind == "f":
+        if stored.dtype.kind == "c" and np.size(attrs.get("_FillValue", ())) == 2:
+            # A save takes a pair for one complex number, and xarray would mask each of its parts.
+            attrs["_FillValue"] = complex(*attrs["_FillValue"])
+        if stored.dtype.kind in "fc":
             # Attributes are float64, and a fill value such as 1e20 would match no float32 cell.
             for key in attrs.keys() & {"_FillValue", "missing_value"}:
                 attrs[key] = np.asarray(attrs[key], stored.dtype)[()]

@@ -254,9 +254,7 @@ impl Job {
     #[new]
     fn join(py: Python<'_>, alone: Option<(Option<PathBuf>, String)>) -> PyResult<Self> {
         Self::join_with(py, || match alone {
-            Some((path, name)) => {
-                Ok(Settings::new(Location::at_or_from_env(path)?, &name, Rank(0), 1))
-            }
+            Some((path, name)) => Settings::alone_at(Location::at_or_from_env(path)?, &name),
             None => Settings::from_env(),
         })
     }

@@ -118,15 +118,32 @@ impl Walker {
         mut buffer: Buffer,
     ) -> Result<Buffer, AggregatorError> {
         let node = self.holders[source];
-        // A short one costs less in the socket than a second message does.
-        let is_long = buffer.len() >= most_in_packet(&self.resources.cluster) / 2;
-        let may_borrow = is_long && !self.nodes.is_remote(node);
-        if !(may_borrow && self.borrow(node, &share, &mut buffer).await?) {
-            let ((), is_filled) = self.receive(node, Pull(share), &mut buffer).await?;
-            is_filled.then_some(()).ok_or_else(|| wrong_length(node))?;
+        let mut redials = self.nodes.redials(self.patience);
+        while let Err(error) = self.try_pull(node, &share, &mut buffer).await {
+            redials.wait_or_fail(error).await?;
+            if !buffer.rejoin() {
+                // The broken link may still be receiving into it.
+                buffer = buffer.replaced()?;
+            }
         }
         self.count(node, buffer.len(), 0);
         Ok(buffer)
+    }
+
+    async fn try_pull(
+        &self,
+        node: NodeId,
+        share: &Share,
+        buffer: &mut Buffer,
+    ) -> Result<(), AggregatorError> {
+        // A short one costs less in the socket than a second message does.
+        let is_long = buffer.len() >= most_in_packet(&self.resources.cluster) / 2;
+        let may_borrow = is_long && !self.nodes.is_remote(node);
+        if !(may_borrow && self.borrow(node, share, buffer).await?) {
+            let ((), is_filled) = self.receive(node, Pull(share.clone()), buffer).await?;
+            is_filled.then_some(()).ok_or_else(|| wrong_length(node))?;
+        }
+        Ok(())
     }
 
     /// Fills `buffer` out of a slot of `node`, if that has one. Says whether it has.
@@ -171,7 +188,8 @@ impl Walker {
     ) -> Result<(), AggregatorError> {
         let node = self.holders[source];
         let given = share.bytes();
-        self.nodes.ask(node, Deliver(share), vec![bytes]).await?;
+        let deliver = || self.nodes.ask(node, Deliver(share.clone()), vec![bytes.clone()]);
+        self.nodes.patiently(self.patience, deliver).await?;
         self.count(node, given, 0);
         Ok(())
     }

@@ -8,15 +8,16 @@ use std::time::Duration;
 
 use sheaf_core::memory::MemoryPlan;
 use sheaf_core::message::aggregator::{
-    AggregatorError, Done, FindLateFile, Introduce, RunTask, Task,
+    AggregatorError, CheckGrant, Done, GrantStatus, Introduce, RunTask, Task,
 };
 use sheaf_core::message::job::Node;
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
-use sheaf_core::{Cluster, ObjectId, ServerId, timeouts};
+use sheaf_core::{Cluster, ServerId, timeouts};
 use sheaf_net::{Budget, Host, Incoming, Router, Service};
 use tokio::sync::Mutex;
 
 use crate::aggregator::{Aggregator, not_introduced};
+use crate::grants::Grants;
 use crate::local::{HomeNode, LocalNode};
 use crate::memory::MemoryBudgets;
 use crate::meter::Meter;
@@ -56,6 +57,8 @@ struct Hosted {
     /// Which writer it is of how many, unless that depends on the run.
     writer: Option<(usize, usize)>,
     meter: Meter,
+    /// Present in a leader.
+    grants: Option<Arc<Grants>>,
     /// The aggregator, and when it last looked at the cluster file.
     started: Mutex<Option<(Arc<Aggregator>, Duration)>>,
     /// The node's memory that it holds while it has large tasks, if it shares that with others.
@@ -78,7 +81,7 @@ fn is_large(request: &RunTask, stripe: u64) -> bool {
     let inherited = match &*request.task {
         Task::Save(cell) => cell.image.estimated_bytes(),
         Task::Load(_) | Task::Check(_) | Task::Scatter(..) | Task::Clear(..) => 0,
-        Task::Rebuild(..) | Task::Inherit(_) => return true,
+        Task::Rebuild(..) | Task::Inherit(_) | Task::ReadBack(_) => return true,
     };
     request.goal.saturating_add(inherited) > stripe / 2
 }
@@ -92,12 +95,22 @@ impl Hosted {
         writer: Option<(usize, usize)>,
     ) -> Service {
         let (meter, (started, reservation)) = (Meter::new(host), Default::default());
-        let hosted =
-            Self { host: host.clone(), cluster, home, plan, writer, meter, started, reservation };
+        let grants = home.local.as_ref().map(|(_, leader)| Grants::new(host, leader.clone()));
+        let hosted = Self {
+            host: host.clone(),
+            cluster,
+            home,
+            plan,
+            writer,
+            meter,
+            grants,
+            started,
+            reservation,
+        };
         Router::new(Arc::new(hosted))
             .on(Self::introduce)
             .on(Self::on_run_task)
-            .on(Self::find_late_file)
+            .on(Self::check_grant)
             .on(Self::probe)
             .build()
     }
@@ -136,6 +149,16 @@ impl Hosted {
         self: Arc<Self>,
         incoming: Incoming<RunTask>,
     ) -> Result<Done, AggregatorError> {
+        match self.grants.clone().filter(|_| !incoming.request.patience.is_zero()) {
+            Some(grants) => grants.answer(incoming, |incoming| self.run_task(incoming)).await,
+            None => self.run_task(incoming).await,
+        }
+    }
+
+    async fn run_task(
+        self: Arc<Self>,
+        incoming: Incoming<RunTask>,
+    ) -> Result<Done, AggregatorError> {
         let aggregator = self.current().await.ok_or_else(not_introduced)?;
         // Not before: a leader that is introduced only to keep pages has no aggregator's limit to spend.
         sheaf_net::retain_buffers(self.plan.for_bytes());
@@ -166,11 +189,8 @@ impl Hosted {
         Some(aggregator.clone())
     }
 
-    async fn find_late_file(
-        self: Arc<Self>,
-        incoming: Incoming<FindLateFile>,
-    ) -> Option<(ObjectId, Duration)> {
-        self.current().await?.late_file(&incoming.request)
+    async fn check_grant(self: Arc<Self>, incoming: Incoming<CheckGrant>) -> Option<GrantStatus> {
+        self.current().await?.check_grant(incoming).await
     }
 
     async fn probe(self: Arc<Self>, _: Incoming<ProbeAggregator>) -> Activity {

@@ -12,6 +12,7 @@
 mod aggregator;
 
 mod exchange;
+mod grants;
 mod hosted;
 mod listings;
 mod load;
@@ -28,6 +29,7 @@ mod saving;
 mod scatter;
 mod stall;
 mod standalone;
+mod strand_clock;
 mod strands;
 mod turns;
 mod waiting;

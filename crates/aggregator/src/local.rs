@@ -8,7 +8,7 @@ use sheaf_core::memory::NoMemory;
 use sheaf_core::message::aggregator::TaskResult;
 use sheaf_core::message::job::{List, Listed, Node, Stale};
 use sheaf_core::message::post::{PaintRank, Pass};
-use sheaf_core::message::rank::RunStrand;
+use sheaf_core::message::rank::{RunStrand, StrandBytes};
 use sheaf_core::message::share::{NotMoved, Share};
 use sheaf_core::strands::Crew;
 use sheaf_core::{AttemptId, ObjectId, Rank};
@@ -55,7 +55,7 @@ pub trait LocalNode: Send + Sync {
     async fn run_strand(&self, rank: Rank, request: &RunStrand) -> TaskResult;
 
     /// How many bytes `rank` has moved of the strand `id`.
-    async fn strand_progress(&self, rank: Rank, id: ObjectId) -> u64;
+    async fn strand_progress(&self, rank: Rank, id: ObjectId) -> StrandBytes;
 
     /// Ends once every rank of the node has answered.
     async fn ping_ranks(&self) -> Result<(), Stale>;

@@ -1,4 +1,4 @@
-//! Counting tasks and bytes, for `sheaf top` and the metrics.
+//! Counting tasks and bytes, for `sheaf top`, the metrics, and a coordinator that asks whether a task moves.
 //!
 //! The bytes of a task that fails or is withdrawn stay in the totals, but leave its attempt's
 //! entry, since another task will move them again.
@@ -9,9 +9,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sheaf_core::AttemptId;
 use sheaf_core::message::aggregator::{RunTask, Task};
 use sheaf_core::message::watch::{Activity, AttemptActivity, MAX_ATTEMPTS, TaskKind, Totals};
+use sheaf_core::{AttemptId, Epoch};
 use sheaf_net::Host;
 
 type Key = (AttemptId, TaskKind);
@@ -28,6 +28,8 @@ struct Counts {
     totals: [Totals; 3],
     /// Each attempt's entry, and the moment up to which its busy time has been counted.
     attempts: BTreeMap<Key, (AttemptActivity, Duration)>,
+    /// When each running grant last moved any bytes, if it has.
+    last_moves: BTreeMap<(AttemptId, Epoch), Option<Duration>>,
 }
 
 /// One task's counts. Its windows may outlive it by a moment, so they only hold a [`ByteCounter`].
@@ -41,6 +43,7 @@ pub struct MeteredTask {
 pub struct ByteCounter {
     meter: Meter,
     key: Key,
+    grant: (AttemptId, Epoch),
     /// The bytes so far, until the task ends.
     bytes: Arc<Mutex<Option<u64>>>,
     progress: Arc<AtomicU64>,
@@ -53,7 +56,7 @@ impl Meter {
 
     pub fn begin(&self, request: &RunTask) -> MeteredTask {
         let kind = match *request.task {
-            Task::Save(_) | Task::Check(_) | Task::Inherit(_) => TaskKind::Save,
+            Task::Save(_) | Task::Check(_) | Task::Inherit(_) | Task::ReadBack(_) => TaskKind::Save,
             Task::Load(_) | Task::Scatter(..) | Task::Clear(..) => TaskKind::Load,
             Task::Rebuild(..) => TaskKind::Rebuild,
         };
@@ -64,13 +67,22 @@ impl Meter {
             entry.running += 1;
             entry.goal = request.goal;
         });
+        let grant = (request.attempt, request.epoch);
+        self.counts.lock().last_moves.insert(grant, None);
         let counter = ByteCounter {
+            grant,
             meter: self.clone(),
             key,
             bytes: Arc::new(Mutex::new(Some(0))),
             progress: Arc::default(),
         };
         MeteredTask { counter, succeeded: None }
+    }
+
+    /// If this grant is running: how long ago it last moved any bytes, if it has.
+    pub fn last_move(&self, attempt: AttemptId, epoch: Epoch) -> Option<Option<Duration>> {
+        let moved_at = *self.counts.lock().last_moves.get(&(attempt, epoch))?;
+        Some(moved_at.map(|at| self.host.now().saturating_sub(at)))
     }
 
     pub fn activity(&self) -> Activity {
@@ -82,7 +94,7 @@ impl Meter {
 
     /// An entry that there was no room for is changed and forgotten.
     fn update(&self, key: Key, change: impl FnOnce(&mut Totals, &mut AttemptActivity)) {
-        let Counts { totals, attempts } = &mut *self.counts.lock();
+        let Counts { totals, attempts, .. } = &mut *self.counts.lock();
         let now = self.host.now();
         let mut spare = (new_entry(key), now);
         let (entry, since) = attempts.get_mut(&key).unwrap_or(&mut spare);
@@ -121,6 +133,15 @@ impl ByteCounter {
     /// Notes `bytes` that were rebuilt, inherited or checked. They are in no total.
     pub fn note_progress(&self, bytes: u64) {
         self.progress.fetch_add(bytes, Ordering::Relaxed);
+        if bytes > 0 {
+            self.note_move();
+        }
+    }
+
+    /// Notes that some of the task's bytes have got further.
+    pub fn note_move(&self) {
+        let now = self.meter.host.now();
+        self.meter.counts.lock().last_moves.entry(self.grant).and_modify(|at| *at = Some(now));
     }
 
     pub fn count(&self, bytes: u64) {
@@ -147,6 +168,7 @@ impl MeteredTask {
 
 impl Drop for MeteredTask {
     fn drop(&mut self) {
+        self.counter.meter.counts.lock().last_moves.remove(&self.counter.grant);
         let bytes = self.counter.bytes.lock().take().unwrap_or_default();
         self.counter.meter.update(self.counter.key, |totals, entry| {
             totals.running -= 1;

@@ -1,18 +1,20 @@
 //! What an aggregator's tasks work with: its memory, and the servers or the folder.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sheaf_core::message::aggregator::{FindLateFile, RunTask};
+use sheaf_core::message::aggregator::{CheckGrant, RunTask};
 use sheaf_core::{Cluster, ObjectId, RunId};
 use sheaf_net::Host;
 use sheaf_store::{
-    Encoder, OthersWait, Reader, SegmentReader, SegmentWriter, Servers, Storage, WriteOptions,
-    Writer, open_storage,
+    Encoder, NewWriter, OthersWait, Progress, Reader, SegmentReader, Servers, Storage,
+    WriteOptions, Writer, open_storage,
 };
 
 use crate::memory::MemoryBudgets;
-use crate::strands::StrandClocks;
+use crate::meter::ByteCounter;
+use crate::strand_clock::StrandClocks;
 
 /// Its clones share their memory budgets.
 #[derive(Clone)]
@@ -69,7 +71,13 @@ impl Resources {
         self.storage.task_reader(&request.source, request.avoid.clone(), others_wait)
     }
 
-    pub fn writer(&self, request: &RunTask, serial: u32) -> Arc<dyn SegmentWriter> {
+    /// The writer of a new segment, which is named by one of the results of `next_object`.
+    pub fn writer<'a>(
+        &'a self,
+        request: &RunTask,
+        next_object: &'a (dyn Fn() -> ObjectId + Sync),
+        counter: ByteCounter,
+    ) -> NewWriter<'a> {
         let options = WriteOptions {
             dir: request.target.clone(),
             format: request.format,
@@ -79,12 +87,16 @@ impl Resources {
             shared_domains: request.shared_domains.clone(),
             may_narrow: request.may_narrow,
             may_abandon: true,
+            progress: Progress::to(move |_| counter.note_move()),
         };
-        self.storage.writer(request.object(serial), options)
+        match request.tries_files {
+            true => self.storage.tried_writer(next_object, options),
+            false => Box::pin(ready(Ok(self.storage.writer(next_object(), options)))),
+        }
     }
 
     /// The file of a grant that has waited longest, in this process or in its ranks, and how long.
-    pub fn late_file(&self, grant: &FindLateFile) -> Option<(ObjectId, Duration)> {
+    pub fn late_file(&self, grant: &CheckGrant) -> Option<(ObjectId, Duration)> {
         let own = self.storage.longest_call(grant.attempt, grant.epoch);
         let of_ranks = self.strand_clocks.last_move(grant);
         let of_ranks = of_ranks.map(|(object, at)| (object, self.host.now() - at));

@@ -1,6 +1,7 @@
 //! Saving a cell: the windows that a [`Walker`] cuts from all its ranks' pieces, and from what it inherits.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use futures::FutureExt;
 use sheaf_core::message::aggregator::{AggregatorError, Done, RunTask};
@@ -35,12 +36,14 @@ pub async fn save(
     first_serial: u32,
 ) -> Result<Done, AggregatorError> {
     let resources = &walker.resources;
+    let serial = AtomicU32::new(first_serial);
+    let next_object = || request.object(serial.fetch_add(1, Relaxed));
     let saving = Saving {
         host: &resources.host,
         cluster: &resources.cluster,
         overlap: Overlap::BY_BUDGET,
         encoder: resources.encoder.with(request.compression),
-        new_writer: &|number| resources.writer(request, first_serial + number),
+        new_writer: &|_| resources.writer(request, &next_object, walker.counter.clone()),
     };
     let feed = CellFeed { walker: walker.clone(), walk: walker.walk(Overlaps::Refuse) };
     let mut done = saving.run(feed).await?;

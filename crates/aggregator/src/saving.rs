@@ -13,7 +13,7 @@ use sheaf_core::image::Entry;
 use sheaf_core::message::aggregator::{AggregatorError, Done};
 use sheaf_core::window::IndexRoom;
 use sheaf_net::{Buffer, Host, Step};
-use sheaf_store::{Encoder, SegmentWriter, Window};
+use sheaf_store::{Encoder, NewWriter, SegmentWriter, Window};
 
 use crate::pipeline::{Overlap, Pipeline};
 
@@ -44,7 +44,7 @@ pub struct Saving<'a> {
     /// Compresses them, if the save asks for that.
     pub encoder: Encoder,
     /// Makes the writer of each segment, counted from zero.
-    pub new_writer: &'a (dyn Fn(u32) -> Arc<dyn SegmentWriter> + Sync),
+    pub new_writer: &'a (dyn Fn(u32) -> NewWriter<'a> + Sync),
 }
 
 impl Saving<'_> {
@@ -54,35 +54,34 @@ impl Saving<'_> {
         mut feed: impl Feed<W>,
     ) -> Result<Done, AggregatorError> {
         let mut done = Done::default();
-        loop {
-            let writer = (self.new_writer)(done.segments.len() as u32);
-            let entries = self.fill_segment(&mut feed, &writer).await?;
-            if entries.is_empty() {
-                return Ok(done);
-            }
+        while let Some(first) = feed.next().await? {
+            let writer = (self.new_writer)(done.segments.len() as u32).await?;
+            let entries = self.fill_segment(first, &mut feed, &writer).await?;
             let segment = self.encoder.finish(&*writer, &entries).await?;
             done.sealed.extend(writer.seal_if_at_risk(&segment.parts).await);
             done.segments.push(segment);
             done.traffic.storage += writer.traffic();
         }
+        Ok(done)
     }
 
     /// Stores windows until the feed ends, or the index is as large as a reader should have to hold.
     async fn fill_segment<W: Into<Window> + Send + 'static>(
         &self,
+        first: CutWindow<W>,
         feed: &mut impl Feed<W>,
         writer: &Arc<dyn SegmentWriter>,
     ) -> Result<Vec<Entry>, AggregatorError> {
         let mut pipeline =
             Pipeline::new(self.host, self.overlap).trusting(writer.windows_on_trust());
         let mut index_room = IndexRoom::of(self.cluster);
-        while !index_room.is_used_up()
-            && let Some(window) = feed.next().await?
-        {
+        let mut next = Some(first);
+        while let Some(window) = next {
             index_room.take(&window.extents);
             let stages =
                 save_window(self.host.clone(), window, self.encoder.clone(), writer.clone());
             pipeline.push(stages).await?;
+            next = if index_room.is_used_up() { None } else { feed.next().await? };
         }
         pipeline.drain().await
     }

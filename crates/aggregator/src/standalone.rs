@@ -36,6 +36,7 @@ pub async fn run(
     let service = Router::new(Arc::new(aggregator))
         .on(Aggregator::introduce)
         .on(Aggregator::on_run_task)
+        .on(Aggregator::check_grant)
         .on(Aggregator::probe)
         .identifying(host)
         .build();

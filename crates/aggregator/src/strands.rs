@@ -3,21 +3,21 @@
 //! - A strand writes under the epoch of the task, and is withdrawn with it. So it is fenced as the task is.
 //! - A strand runs only while it has room in this aggregator's budgets.
 //! - The bytes of a rank whose strand fails are moved in windows, as are those of ranks that have none.
-//!   So a strand's error is never the task's, and costs no other rank its work.
+//!   So a strand's error costs no other rank its work. What that rank had written is removed first.
+//! - Only a lack of room fails the task, since it takes the coordinator to make any.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::try_join;
 use futures::stream::FuturesUnordered;
-use sheaf_core::message::aggregator::{
-    AggregatorError, Cell, Done, FindLateFile, RunTask, Task, TaskResult,
-};
-use sheaf_core::message::rank::{RunStrand, StrandWork};
+use sheaf_core::message::aggregator::{AggregatorError, Cell, Done, RunTask, Task, TaskResult};
+use sheaf_core::message::rank::{RunStrand, StrandBytes, StrandWork};
 use sheaf_core::strands::{Crew, Finished, Room, Strand, StrandTotals, Strands, servers_checksum};
 use sheaf_core::{ObjectId, Rank, SheafError, Status, timeouts};
+use sheaf_store::GivenUp;
 use tokio::sync::Mutex;
 
 use crate::load::load;
@@ -26,6 +26,7 @@ use crate::meter::ByteCounter;
 use crate::nodes::Nodes;
 use crate::resources::Resources;
 use crate::save::{add, save};
+use crate::strand_clock::{OnClock, StrandClock};
 use crate::walker::Walker;
 
 /// How many segments each strand, and each walk, has names for. That is more than a node has memory to fill,
@@ -33,31 +34,6 @@ use crate::walker::Walker;
 const SERIALS_EACH: u32 = 100_000;
 
 type NewWalker<'w, 'a> = &'w (dyn Fn(&'a Cell) -> Walker + Sync);
-
-/// The strand of a task that last began or moved, and when. There is none once any has ended, since a late
-/// one is then told by [`Finished`].
-type StrandClock = parking_lot::Mutex<Option<(ObjectId, Duration)>>;
-
-/// The clocks of an aggregator's tasks, by which the coordinator finds one whose strands are all stuck.
-#[derive(Clone, Default)]
-pub struct StrandClocks(Arc<parking_lot::Mutex<Vec<Weak<StrandClock>>>>);
-
-impl StrandClocks {
-    fn start(&self, first: ObjectId, now: Duration) -> Arc<StrandClock> {
-        let clock = Arc::new(StrandClock::new(Some((first, now))));
-        let mut all = self.0.lock();
-        all.retain(|other| other.strong_count() > 0);
-        all.push(Arc::downgrade(&clock));
-        clock
-    }
-
-    /// What the clock of `grant` shows.
-    pub fn last_move(&self, grant: &FindLateFile) -> Option<(ObjectId, Duration)> {
-        let all = self.0.lock();
-        let mut shown = all.iter().filter_map(|clock| *clock.upgrade()?.lock());
-        shown.find(|(id, _)| (id.attempt, id.epoch) == (grant.attempt, grant.epoch))
-    }
-}
 
 pub struct StrandedTask<'a> {
     resources: &'a Resources,
@@ -113,7 +89,7 @@ impl<'a> StrandedTask<'a> {
             room: Room::among(cluster, count, budget),
             begun: AtomicU32::new(0),
             finished: Default::default(),
-            clock: resources.strand_clocks.start(request.object(0), resources.host.now()),
+            clock: resources.strand_clocks.start(),
             walking: Mutex::default(),
         })
     }
@@ -136,30 +112,61 @@ impl<'a> StrandedTask<'a> {
         strands: &[Strand],
         walker: NewWalker<'_, 'a>,
     ) -> Result<Done, AggregatorError> {
-        match sum(strands.iter().map(|strand| self.move_strand(rank, strand)).collect()).await {
+        let begun = parking_lot::Mutex::default();
+        let moves = strands.iter().map(|strand| self.move_strand(rank, strand, &begun));
+        match sum(moves.collect()).await {
             Ok(done) => Ok(done),
+            Err(why) if why.status == Status::NoSpace => Err(why.into()),
             Err(why) => {
                 tracing::info!("the leader moves the bytes of rank {rank}, which could not: {why}");
+                if matches!(*self.request.task, Task::Save(_)) {
+                    self.discard(begun.into_inner()).await;
+                }
                 self.in_windows(|other| other == rank, walker).await
             }
         }
     }
 
-    async fn move_strand(&self, rank: Rank, strand: &Strand) -> TaskResult {
+    /// Frees the room of `strands` that have been given up.
+    async fn discard(&self, strands: Vec<ObjectId>) {
+        let resources = self.resources.clone();
+        let dir = self.request.target.clone();
+        let host = &self.resources.host;
+        let mut removal = host.task(async move {
+            for ObjectId { attempt, epoch, serial } in strands {
+                let serials = serial..=serial + (SERIALS_EACH - 1);
+                let given_up = GivenUp { attempt, epochs: [epoch].into(), serials };
+                resources.storage().discard(&dir, &given_up).await;
+            }
+        });
+        // Whatever has held the strand up may hold this up too.
+        host.timeout(timeouts::STRAND_REMOVAL, &mut removal).await;
+        removal.detach();
+    }
+
+    /// The strand's name is added to those that have `begun`.
+    async fn move_strand(
+        &self,
+        rank: Rank,
+        strand: &Strand,
+        begun: &parking_lot::Mutex<Vec<ObjectId>>,
+    ) -> TaskResult {
         let _room = self.resources.memory.lend(self.room.bytes()).await;
         let request = self.request_for(strand);
         let began = self.resources.host.now();
-        self.note_move(request.id);
-        let mut counted = 0;
+        begun.lock().push(request.id);
+        let on_clock = OnClock::start(&self.clock, request.id, began);
+        let mut counted = StrandBytes::default();
         let watch = async {
             loop {
                 self.resources.host.sleep(timeouts::STRAND_PROGRESS).await;
-                let moved = self.leader.strand_progress(rank, request.id).await.max(counted);
-                if moved > counted {
-                    self.note_move(request.id);
+                let bytes = self.leader.strand_progress(rank, request.id).await;
+                if bytes.moved > counted.moved || bytes.stored > counted.stored {
+                    on_clock.note_move(self.resources.host.now());
+                    self.counter.note_move();
+                    self.counter.count(bytes.moved.saturating_sub(counted.moved));
+                    counted = bytes;
                 }
-                self.counter.count(moved - counted);
-                counted = moved;
             }
         };
         let done = tokio::select! {
@@ -168,17 +175,11 @@ impl<'a> StrandedTask<'a> {
             error = self.until_late(strand.bytes) => Err(error),
             never = watch => never,
         };
-        *self.clock.lock() = None;
         let done = done?;
+        on_clock.note_success();
         self.finished.lock().note(strand.bytes, self.resources.host.now() - began);
-        self.counter.count(done.bytes.saturating_sub(counted));
+        self.counter.count(done.bytes.saturating_sub(counted.moved));
         Ok(done)
-    }
-
-    fn note_move(&self, strand: ObjectId) {
-        if let Some(shown) = &mut *self.clock.lock() {
-            *shown = (strand, self.resources.host.now());
-        }
     }
 
     /// Ends when a strand of so many `bytes` should be written again. A file stays on the storage target that

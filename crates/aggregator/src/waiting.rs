@@ -37,7 +37,9 @@ fn footprint(task: &Task) -> usize {
     match task {
         Task::Rebuild(segment, lost, ..) => cell + segment.footprint() + lost.len() * 64,
         Task::Scatter(_, _, pages) => cell + pages.iter().count() * 16,
-        Task::Inherit(segments) => segments.iter().map(|segment| segment.footprint()).sum(),
+        Task::Inherit(segments) | Task::ReadBack(segments) => {
+            segments.iter().map(|segment| segment.footprint()).sum()
+        }
         _ => cell,
     }
 }

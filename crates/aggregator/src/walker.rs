@@ -4,6 +4,7 @@
 //! gives out a window only once there is room for it, which is what holds back a fast task.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use sheaf_core::extents::Extents;
@@ -36,6 +37,8 @@ pub struct Walker {
     range: ByteRange,
     is_load: bool,
     parity: u8,
+    /// See [`RunTask::patience_with_nodes`].
+    pub patience: Duration,
     done: Mutex<Done>,
     pub counter: ByteCounter,
 }
@@ -68,6 +71,7 @@ impl Walker {
             range: cell.range,
             is_load: matches!(*request.task, Task::Load(_)),
             parity: request.parity,
+            patience: request.patience_with_nodes(),
             done: Mutex::default(),
             counter,
         }
@@ -139,7 +143,8 @@ impl Walker {
             return Ok((source, Page::Node(Arc::new(lists.list(range, limit)))));
         }
         let room = &self.resources.memory.listings;
-        let (listing, sent) = self.nodes.list(node, self.attempt, (range, limit), room).await?;
+        let list = || self.nodes.list(node, self.attempt, (range, limit), room);
+        let (listing, sent) = self.nodes.patiently(self.patience, list).await?;
         self.count(node, 0, sent);
         Ok((source, Page::Node(listing)))
     }

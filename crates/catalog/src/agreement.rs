@@ -3,6 +3,8 @@
 //! Each member judges a swap by its own database. One in which the head has rotted applies swaps that
 //! the others refuse, or the reverse, and from then on it has a history of its own.
 
+use sheaf_format::checked;
+
 use crate::keys::Key;
 use crate::{Item, Selector};
 
@@ -16,9 +18,12 @@ pub fn agree(answers: &[Vec<Item>]) -> bool {
     answers.windows(2).all(|pair| pair[0] == pair[1])
 }
 
-/// The `answers` without their values, on which no swap depends.
-pub fn versions_in(mut answers: Vec<Vec<Item>>) -> Vec<Vec<Item>> {
-    answers.iter_mut().flatten().for_each(|item| item.value.clear());
+/// What counts of the `answers`. A rotten value does not, since no swap depends on it. Two sound ones
+/// that differ do: a member that has missed a swap may have rotted to the very version of the others.
+pub fn without_rot(mut answers: Vec<Vec<Item>>) -> Vec<Vec<Item>> {
+    if answers.iter().flatten().any(|item| checked::unwrap(&item.key, &item.value).is_err()) {
+        answers.iter_mut().flatten().for_each(|item| item.value.clear());
+    }
     answers
 }
 
@@ -39,6 +44,16 @@ mod tests {
     fn answers(versions: [u64; 3]) -> [Vec<Item>; 3] {
         let head = |version| Item { key: Key::head().0, value: Vec::new(), version };
         versions.map(|version| vec![head(Version(version))])
+    }
+
+    #[test]
+    fn heads_of_one_version_differ_if_both_are_sound() {
+        let head = |value| vec![Item { key: Key::head().0, value, version: Version(5) }];
+        let sound = |value: &[u8]| checked::wrap(&Key::head().0, value);
+        assert!(!agree(&without_rot(vec![head(sound(b"SH\x02a")), head(sound(b"SH\x02b"))])));
+        let mut rotten = sound(b"SH\x02a");
+        *rotten.last_mut().unwrap() ^= 1;
+        assert!(agree(&without_rot(vec![head(sound(b"SH\x02a")), head(rotten)])));
     }
 
     #[test]

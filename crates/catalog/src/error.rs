@@ -5,6 +5,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use sheaf_core::{SheafError, Status};
 use sheaf_net::LinkError;
+use sheaf_net::os::recent_shortage;
 
 /// The catalog gave no answer that may be used. A swap may have happened all the same, and may even
 /// happen later, so this error is never the outcome of a call.
@@ -50,6 +51,13 @@ pub enum CatalogError {
     EarlierVersion,
 }
 
+impl CatalogError {
+    /// Whether `error` was made from [`Self::NoQuorum`].
+    pub fn is_no_quorum(error: &SheafError) -> bool {
+        error.message.starts_with(&Self::NoQuorum.to_string())
+    }
+}
+
 impl From<LinkError> for CatalogError {
     fn from(error: LinkError) -> Self {
         match error {
@@ -69,7 +77,10 @@ impl From<CatalogError> for SheafError {
             CatalogError::Refused(error) => return error,
             _ => Status::Unavailable,
         };
-        status.because(error.to_string())
+        match recent_shortage().filter(|_| error == CatalogError::NoQuorum) {
+            Some(advice) => status.because(format!("{error}. But this process was {advice}")),
+            None => status.because(error.to_string()),
+        }
     }
 }
 

@@ -21,7 +21,7 @@ pub use etcd::decode_as_etcd;
 pub use kv::{Catalog, IsSound, Item, Selector, Swap, Version};
 pub use ledger::{
     CopyCheckpoints, CopyUpdate, Ledger, Opened, Ranks, Recollection, RecordedIn, Recovery,
-    Replicas,
+    Replicas, Strangers,
 };
 pub use member::{REMAINS_OF_A_FORMAT, connect, format, probe_member, run_member};
 pub use memory::MemoryCatalog;

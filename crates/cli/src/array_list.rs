@@ -14,7 +14,9 @@ use nix::unistd::geteuid;
 use sheaf_core::arrays::Contents;
 use sheaf_core::folder::ARRAYS_SUFFIX;
 use sheaf_fs::CheckedFile;
-use sheaf_store::{is_incomplete_array_list, read_array_list, write_array_list};
+use sheaf_store::{
+    is_incomplete_array_list, read_array_list, unedited_array_list, write_array_list,
+};
 
 use crate::export_turn::Turn;
 use crate::replacement::Replacement;
@@ -41,7 +43,7 @@ fn read(path: &Path) -> io::Result<Option<Vec<u8>>> {
     };
     let mut text = Vec::new();
     file.take(MAX_LENGTH).read_to_end(&mut text)?;
-    Ok(Some(text))
+    Ok(Some(unedited_array_list(text)))
 }
 
 /// The arrays that are listed beside `image`, which has `size` bytes, unless there are none.

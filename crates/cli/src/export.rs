@@ -3,23 +3,26 @@
 //! Only the ranges that hold data are read or written, a batch at a time. The copy gets its name
 //! when it is complete and synced, and is known to have come from a single checkpoint.
 
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::{fmt, io, mem};
+use std::{fmt, mem};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use serde::Serialize;
 use sheaf::{Job, Piece};
-use sheaf_core::folder::Format;
+use sheaf_coordinator::OpenCheckpoint;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
+use sheaf_core::retry::may_pass;
 use sheaf_core::{ByteRange, Checkpoint, FileName, SheafError, Status};
 use sheaf_fs::CheckedFile;
 use sheaf_local::CommandClient;
 use sheaf_local::options::LocationOption;
+use sheaf_net::Budget;
 
 use crate::array_list;
+use crate::export_target::refuse_stored_name;
 use crate::files::file_name;
 use crate::output::Output;
 use crate::replacement::Replacement;
@@ -28,6 +31,7 @@ use crate::show::{self, Size};
 /// How often to start again with the newest checkpoint, if later saves make it expire meanwhile.
 const TRIES: u32 = 4;
 const BATCH_BYTES: u64 = 128 << 20;
+const HELD_BYTES_IN_TRANSIT: usize = 32 << 20;
 const BATCH_PIECES: usize = 1 << 16;
 /// A file system cannot make a hole of less than this, so a smaller gap is read with its neighbours.
 const BLOCK: u64 = 4096;
@@ -99,32 +103,20 @@ impl Args {
 
     /// Writes the ordinary file and its list of arrays, and returns how many bytes of data it has.
     fn write(&self, client: &CommandClient, kept: &KeptCheckpoint) -> Result<u64> {
+        refuse_stored_name(&self.out, &client.site.path)?;
         let image = Replacement::of(&self.out)?;
-        self.refuse_flat_name(client, image.path())?;
         let too_large = || format!("its file system cannot have a file of {}", Size(kept.size));
         let out = CheckedFile::new(image.file())?;
         out.set_length(kept.size).with_context(too_large)?;
         let arrays = client.runtime.block_on(client.store.arrays(&self.file, kept))?;
-        let bytes = self.copy(client, kept, out)?;
-        // A number is used again if its file is removed and written anew. An attempt never is.
-        let now = self.find(client, Some(kept.number))?;
-        ensure!(now.attempt == kept.attempt, "{} was replaced while it was read", self.file);
+        let held = self.hold(client, kept)?;
+        let copied = self.copy(client, kept, held.as_ref(), out);
+        if let Some(held) = held {
+            client.runtime.block_on(held.close());
+        }
+        let bytes = copied?;
         array_list::publish(image, &arrays)?;
         Ok(bytes)
-    }
-
-    /// A copy at the path of the flat file would pass for Sheaf's own, and go with the checkpoints.
-    fn refuse_flat_name(&self, client: &CommandClient, out: &Path) -> Result<()> {
-        let flat = client.site.path.join(self.file.as_str());
-        if !is_same_name(&flat, out)? {
-            return Ok(());
-        }
-        let policy = client.file(&self.file)?.policy;
-        ensure!(
-            policy.is_none_or(|policy| policy.format != Format::Flat),
-            "that is the flat file itself, which saves replace and `sheaf rm` removes. Choose another name"
-        );
-        Ok(())
     }
 
     fn find(&self, client: &CommandClient, wanted: Option<Checkpoint>) -> Result<KeptCheckpoint> {
@@ -132,41 +124,82 @@ impl Args {
         Ok(file.begin(&self.file, Purpose::Load(wanted))?.remove(0))
     }
 
+    /// Nothing holds a checkpoint in a folder but its open files, of which there may be too many.
+    fn hold(
+        &self,
+        client: &CommandClient,
+        kept: &KeptCheckpoint,
+    ) -> Result<Option<OpenCheckpoint>> {
+        if client.site.cluster.folder.is_some() {
+            return Ok(None);
+        }
+        let open = client.store.open(&self.file, Some((kept.number, kept.attempt)));
+        Ok(Some(client.runtime.block_on(open)?))
+    }
+
+    /// Fails unless the number of `kept` has stood for it until now. A number is used again if its file
+    /// is removed and written anew. An attempt never is.
+    async fn check_kept(
+        &self,
+        client: &CommandClient,
+        kept: &KeptCheckpoint,
+    ) -> Result<(), SheafError> {
+        let file = client.store.file_to_read(&self.file).await?;
+        if file.begin(&self.file, Purpose::Load(Some(kept.number)))?[0].attempt == kept.attempt {
+            return Ok(());
+        }
+        Err(Status::Conflict.because(format!("{} was replaced while it was read", self.file)))
+    }
+
     /// Copies the checkpoint durably, and returns how many bytes of data it had.
-    fn copy(&self, client: &CommandClient, kept: &KeptCheckpoint, out: CheckedFile) -> Result<u64> {
+    fn copy(
+        &self,
+        client: &CommandClient,
+        kept: &KeptCheckpoint,
+        held: Option<&OpenCheckpoint>,
+        out: CheckedFile,
+    ) -> Result<u64> {
         let job = client.join_alone(|options| options.only_looks = true)?;
         let copier =
             Copier { job, file: self.file.clone(), number: kept.number, out, buffer: Vec::new() };
         let (copier, host) = (Arc::new(Mutex::new(copier)), client.runtime.host());
+        let copy = async |batch: Batch| {
+            let (reader, pieces) = (copier.clone(), batch.clone());
+            let read = host.blocking(move || reader.lock().read(&pieces)).await;
+            let is_kept = OptionFuture::from(held.map(|_| self.check_kept(client, kept))).await;
+            match held.zip(is_kept) {
+                // A job reads by number, which is quicker, but only the hold outlasts that number.
+                Some((held, Err(gone))) if !may_pass(&gone) => {
+                    let buffer = mem::take(&mut copier.lock().buffer);
+                    let filled = batch.read_from(held, buffer).await?;
+                    copier.lock().buffer = filled;
+                }
+                Some((_, is_kept)) => read.and(is_kept)?,
+                None => read?,
+            }
+            let writer = copier.clone();
+            host.blocking(move || writer.lock().write(&batch)).await
+        };
         let (mut batch, mut bytes, bar) = (Batch::default(), 0, show::bar("Exporting", kept.size));
         let visit = async |mut range: ByteRange| {
+            // The listing has a hold of its own, which it has taken by number.
+            if bytes == 0 && held.is_some() {
+                self.check_kept(client, kept).await?;
+            }
             bytes += range.len();
             while let Some(full) = batch.fill_from(&mut range) {
-                let copier = copier.clone();
-                host.blocking(move || copier.lock().copy(&full)).await?;
+                copy(full).await?;
                 bar.set_position(range.start);
             }
             Ok(())
         };
         client.runtime.block_on(client.store.extents(&self.file, Some(kept.number), visit))?;
-        let mut copier = copier.lock();
-        copier.copy(&batch)?;
-        copier.out.sync()?;
+        client.runtime.block_on(copy(batch))?;
+        copier.lock().out.sync()?;
+        if bytes == 0 || held.is_none() {
+            client.runtime.block_on(self.check_kept(client, kept))?;
+        }
         Ok(bytes)
-    }
-}
-
-/// Whether `flat`, whose directory need not exist, is the same name in the same directory as `out`.
-fn is_same_name(flat: &Path, out: &Path) -> io::Result<bool> {
-    use io::ErrorKind::{NotADirectory, NotFound};
-    if flat.file_name() != out.file_name() {
-        return Ok(false);
-    }
-    let dir_of =
-        |path: &Path| path.with_file_name(".").metadata().map(|dir| (dir.dev(), dir.ino()));
-    match dir_of(flat) {
-        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(false),
-        found => Ok(found? == dir_of(out)?),
     }
 }
 
@@ -175,13 +208,29 @@ fn has_expired(error: &anyhow::Error) -> bool {
 }
 
 /// Pieces that are read in one call.
-#[derive(Default)]
+#[derive(Default, Clone)]
 struct Batch {
     pieces: Vec<Piece>,
     bytes: u64,
 }
 
 impl Batch {
+    /// Fills `buffer`, which has its length, from a checkpoint that is `held`.
+    async fn read_from(
+        &self,
+        held: &OpenCheckpoint,
+        mut buffer: Vec<u8>,
+    ) -> Result<Vec<u8>, SheafError> {
+        let memory = Budget::new(HELD_BYTES_IN_TRANSIT);
+        let mut filled = 0;
+        for piece in &self.pieces {
+            let place = ByteRange::at(filled, piece.length);
+            held.read(piece.offset, &mut buffer[place.indices()], &memory).await?;
+            filled = place.end;
+        }
+        Ok(buffer)
+    }
+
     /// Takes as much of `range` as there is room for. Returns the batch if that has filled it.
     fn fill_from(&mut self, range: &mut ByteRange) -> Option<Self> {
         if range.is_empty() {
@@ -207,7 +256,7 @@ struct Copier {
 }
 
 impl Copier {
-    fn copy(&mut self, batch: &Batch) -> Result<(), SheafError> {
+    fn read(&mut self, batch: &Batch) -> Result<(), SheafError> {
         self.buffer.resize(batch.bytes as usize, 0);
         self.job.read_all(
             self.file.as_str(),
@@ -215,6 +264,10 @@ impl Copier {
             &batch.pieces,
             &mut self.buffer,
         )?;
+        Ok(())
+    }
+
+    fn write(&self, batch: &Batch) -> Result<(), SheafError> {
         let places = batch.pieces.iter().map(|piece| ByteRange::at(piece.offset, piece.length));
         let written = self.out.write(&places.collect(), &self.buffer);
         written.map_err(|error| Status::NoSpace.because(error.to_string()))

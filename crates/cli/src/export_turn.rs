@@ -11,11 +11,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use nix::fcntl::AT_FDCWD;
 use nix::sys::stat::{FchmodatFlags, Mode, fchmodat};
 use sheaf_core::digest::Digest;
 use sheaf_core::timeouts;
+use sheaf_fs::{if_present, sync_dir};
 use tempfile::{NamedTempFile, TempDir};
 
 /// What the names of all that an export makes beside its image start with.
@@ -67,16 +68,28 @@ impl Turn {
         }
     }
 
-    /// Gives `draft` the name `path`, unless this turn has been ended.
+    /// Durably gives `draft` the name `path`, unless this turn has been ended.
     pub fn rename(&self, draft: NamedTempFile, path: &Path) -> Result<()> {
+        let first_name = draft.path().to_owned();
         let passing = self.passage.join("file");
         let passed = draft.persist(&passing).map_err(io::Error::from);
         match passed.and_then(|_| fs::rename(&passing, path)) {
             Err(error) if !self.passage.exists() => {
-                Err(error).context("another export to the same file has overtaken this one")
+                return Err(error)
+                    .context("another export to the same file has overtaken this one");
             }
-            renamed => Ok(renamed?),
+            renamed => renamed?,
         }
+        sync_dir(&fs::File::open(path.parent().context("it has no folder")?)?)?;
+        // A Lustre server that restarts may undo what it had yet to commit, and a later sync succeeds.
+        // The file at `path` would not show that, since a later export may have replaced it.
+        for old_name in [first_name, passing] {
+            if if_present(old_name.symlink_metadata())?.is_some() {
+                fs::remove_file(old_name).ok();
+                bail!("the file system has undone the change to {}; try again", path.display());
+            }
+        }
+        Ok(())
     }
 }
 

@@ -1,4 +1,4 @@
-//! `sheaf ls`, `sheaf rm` and `sheaf verify`.
+//! `sheaf ls` and `sheaf rm`.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -7,8 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream};
 use serde::{Serialize, Serializer};
-use serde_json::json;
-use sheaf_coordinator::{StoreClient, VerifyReport};
+use sheaf_coordinator::StoreClient;
 use sheaf_core::arrays::{Array, ArrayMetadata, Attributes, Contents};
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{Checkpoint, FileName, Report, SheafError, Status};
@@ -307,57 +306,4 @@ impl Remove {
         }
         Ok(removed?)
     }
-}
-
-/// Read all that a file's checkpoints hold, redundancy too, against its checksums
-///
-/// Fails if anything is damaged or out of reach, even if parity makes up for it. Repair of what it
-/// finds starts by itself.
-#[derive(clap::Args)]
-#[command(after_help = "Example:\n  sheaf verify ocean")]
-pub struct Verify {
-    /// The file
-    #[arg(value_parser = file_name)]
-    file: FileName,
-    #[command(flatten)]
-    location: LocationOption,
-    #[command(flatten)]
-    output: Output,
-}
-
-impl Verify {
-    pub fn run(mut self) -> Result<()> {
-        let client = self.location.connect()?;
-        self.file = client.stored_name(&self.file)?;
-        let bar = show::bar("Verifying", 0);
-        let progress = move |done, total| {
-            bar.set_length(total);
-            bar.set_position(done);
-        };
-        let verdicts = client.runtime.block_on(client.store.verify(&self.file, progress))?;
-        let intact = verdicts.iter().all(VerifyReport::is_intact);
-        let table = show::table(["CHECKPOINT", "STORED", "FINDING"], verdicts.iter().map(row));
-        let findings = json!({ "file": self.file, "intact": intact, "checkpoints": verdicts });
-        self.output.print(&findings, table)?;
-        let file = &self.file;
-        let advice = match verdicts.iter().rfind(|verdict| verdict.unreadable.is_none()) {
-            Some(whole) => format!("the newest checkpoint that is whole is {}", whole.checkpoint),
-            None => "none of its checkpoints is whole".to_owned(),
-        };
-        ensure!(intact, "{file} is damaged: {advice}");
-        Ok(())
-    }
-}
-
-fn row(verdict: &VerifyReport) -> [String; 3] {
-    let servers: Vec<_> = verdict.damaged_servers.iter().map(ToString::to_string).collect();
-    let finding = match &verdict.unreadable {
-        Some(reason) => format!("unreadable: {reason}"),
-        None if servers.is_empty() => "intact".to_owned(),
-        None => {
-            let (bad, servers) = (Size(verdict.damaged_bytes), servers.join(", "));
-            format!("readable, but {bad} is damaged or out of reach, on server {servers}")
-        }
-    };
-    [verdict.checkpoint.to_string(), Size(verdict.stored_bytes).to_string(), finding]
 }

@@ -6,13 +6,14 @@
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use nix::unistd::{Whence, lseek};
-use sheaf::Piece;
+use sheaf::{CallArguments, Piece};
 use sheaf_core::folder::Stamp;
 use sheaf_core::{Checkpoint, FileName};
 use sheaf_fs::stamp_of;
@@ -81,12 +82,13 @@ impl Args {
         let adopts = stamp_among(stamps.into_iter().flatten(), &target);
         let mut job = client.join_alone(|options| options.adopts = adopts)?;
         let spinner = show::spinner("Importing");
-        let report = image.lend(|data| match &arrays {
-            Some(arrays) => {
-                job.replace_arrays(name.as_str(), checkpoint, arrays, &image.pieces, data)
-            }
-            None => job.replace_all(name.as_str(), checkpoint, image.size, &image.pieces, data),
-        });
+        let (file, number) = (name.as_str(), checkpoint);
+        let arguments = match &arrays {
+            Some(arrays) => CallArguments::ReplaceArrays { file, number, arrays },
+            None => CallArguments::Save { file, number, size: image.size, inherit: false },
+        };
+        let check = image.check_of_version(input);
+        let report = image.lend(|data| job.save_checked(arguments, &image.pieces, data, check));
         job.leave();
         drop(spinner);
         let copied =
@@ -113,6 +115,8 @@ fn stamp_among(mut stamps: impl Iterator<Item = Stamp>, target: &Path) -> Option
 
 /// The data of a file, back to back.
 struct Image {
+    file: Arc<File>,
+    modified: SystemTime,
     size: u64,
     pieces: Vec<Piece>,
     data: Mapping,
@@ -122,7 +126,7 @@ impl Image {
     fn open(path: &Path) -> Result<Self> {
         ensure!(path.metadata()?.is_file(), "it is not an ordinary file");
         let file = File::open(path)?;
-        let size = file.metadata()?.len();
+        let (size, modified) = version_of(&file)?;
         let pieces = find_data(&file, size)?;
         let data = if pieces.len() <= MAX_MAPPINGS {
             Mapping::join(&file, &pieces)?
@@ -130,7 +134,18 @@ impl Image {
             let (packed, length) = pack(&file, &pieces).context("cannot make a temporary copy")?;
             Mapping::join(&packed, &[Piece { offset: 0, length }])?
         };
-        Ok(Self { size, pieces, data })
+        Ok(Self { file: file.into(), modified, size, pieces, data })
+    }
+
+    /// A function that fails once the file, whose name is `path`, has been written to.
+    fn check_of_version(&self, path: &Path) -> impl Fn() -> Result<(), String> + use<> {
+        let (file, first) = (self.file.clone(), (self.size, self.modified));
+        let path = path.display().to_string();
+        move || match version_of(&file) {
+            Ok(version) if version == first => Ok(()),
+            Ok(_) => Err(format!("{path} has changed while it was read")),
+            Err(why) => Err(format!("cannot read {path}: {why}")),
+        }
     }
 
     /// Calls `borrow` with the data, and meanwhile keeps giving back the pages that have been
@@ -146,6 +161,12 @@ impl Image {
             borrow(self.data.bytes())
         })
     }
+}
+
+/// The length of a file, and when it was last written to.
+fn version_of(file: &File) -> io::Result<(u64, SystemTime)> {
+    let found = file.metadata()?;
+    Ok((found.len(), found.modified()?))
 }
 
 /// The parts of a file that are not holes, each widened to whole pages.

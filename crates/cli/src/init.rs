@@ -23,13 +23,13 @@ pub struct Args {
     /// The folder for cluster.toml and secret/
     dir: PathBuf,
     /// One host for an embedded catalog, or three for etcd
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOSTS")]
+    #[arg(long, required = true, value_delimiter = ',', value_parser = host, value_name = "HOSTS")]
     catalog: Vec<String>,
     /// The hosts of the storage servers
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOSTS")]
+    #[arg(long, required = true, value_delimiter = ',', value_parser = host, value_name = "HOSTS")]
     servers: Vec<String>,
     /// The hosts of the aggregators, named as ranks name their nodes [default: jobs run their own]
-    #[arg(long, value_delimiter = ',', value_name = "HOSTS")]
+    #[arg(long, value_delimiter = ',', value_parser = host, value_name = "HOSTS")]
     aggregators: Vec<String>,
     /// Where each host keeps its data folders
     #[arg(long, default_value = "/var/lib/sheaf", value_name = "FOLDER")]
@@ -44,6 +44,14 @@ pub struct Args {
     /// [default: 2 with at least 19 failure domains, and otherwise 1]
     #[arg(long, value_name = "N")]
     parity: Option<u8>,
+}
+
+/// One host of a list, which may have been typed with spaces or read from a file with carriage returns.
+fn host(text: &str) -> Result<String, &'static str> {
+    match text.trim() {
+        "" => Err("a host's name is empty. Remove the comma that is too many"),
+        name => Ok(name.to_owned()),
+    }
 }
 
 impl Args {

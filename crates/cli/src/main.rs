@@ -1,8 +1,12 @@
 //! The `sheaf` command. Results go to stdout, and everything else to stderr.
 
+// Those macros panic if nobody is reading. `show` has functions that do not.
+#![warn(clippy::print_stdout, clippy::print_stderr)]
+
 mod array_list;
 mod demo;
 mod export;
+mod export_target;
 mod export_turn;
 mod files;
 mod import;
@@ -11,6 +15,7 @@ mod logging;
 mod metrics;
 mod mount;
 mod output;
+mod own_host;
 mod purge;
 mod recover;
 mod replacement;
@@ -21,6 +26,7 @@ mod status;
 mod sys;
 mod top;
 mod up;
+mod verify;
 
 use std::io;
 use std::process::ExitCode;
@@ -66,7 +72,7 @@ enum Command {
     Top(top::Args),
     Ls(files::ListArgs),
     Rm(files::Remove),
-    Verify(files::Verify),
+    Verify(verify::Verify),
     Recover(recover::Recover),
     Purge(purge::Args),
     Keep(recover::Keep),
@@ -121,7 +127,7 @@ fn main() -> ExitCode {
     let Err(error) = Sheaf::parse().command.run() else { return ExitCode::SUCCESS };
     // Whoever closed the pipe has seen enough.
     if error.downcast_ref().map(io::Error::kind) != Some(io::ErrorKind::BrokenPipe) {
-        eprintln!("sheaf: {error:#}");
+        show::remark(format_args!("{error:#}"));
     }
     ExitCode::from(error.downcast_ref::<run::Failed>().map_or(1, |failed| failed.status))
 }

@@ -6,7 +6,7 @@ use std::num::NonZero;
 use anyhow::Result;
 use serde_json::json;
 use sheaf_coordinator::RecoveryReport;
-use sheaf_core::ServerId;
+use sheaf_core::{FileName, ServerId};
 use sheaf_local::options::ClusterOption;
 
 use crate::output::Output;
@@ -67,12 +67,15 @@ impl Recover {
 /// Show or change how many checkpoints of each file the cluster keeps
 ///
 /// A lower number takes effect at each file's next save. The `keep` in a cluster file counts only
-/// when the cluster first starts. A file that SHEAF_KEEP has given its own number keeps that.
+/// when the cluster first starts. A file that SHEAF_KEEP has given its own number keeps that,
+/// unless it is named.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  sheaf keep 10")]
 pub struct Keep {
     /// The new number
     count: Option<NonZero<u32>>,
+    /// Change it for this file alone
+    file: Option<String>,
     #[command(flatten)]
     cluster: ClusterOption,
 }
@@ -80,6 +83,10 @@ pub struct Keep {
 impl Keep {
     pub fn run(self) -> Result<()> {
         let client = self.cluster.connect()?;
+        if let Some((count, file)) = self.count.zip(self.file) {
+            client.runtime.block_on(client.store.set_keep(&FileName::new(&file)?, count))?;
+            return show::line(count);
+        }
         show::line(client.runtime.block_on(client.store.policy(self.count))?.keep)
     }
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::stat::Mode;
-use sheaf_fs::{pass_on_rights, sync_dir};
+use sheaf_fs::pass_on_rights;
 use tempfile::NamedTempFile;
 
 use crate::export_turn::{PREFIX, Turn};
@@ -97,8 +97,7 @@ impl Replacement {
     /// Gives it its name, durably.
     pub fn publish(self, turn: &Turn) -> Result<()> {
         self.file().sync_all()?;
-        turn.rename(self.draft, &self.path)?;
-        Ok(sync_dir(&File::open(folder_of(&self.path)?)?)?)
+        turn.rename(self.draft, &self.path)
     }
 }
 

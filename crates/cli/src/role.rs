@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::{panic, process, thread};
 
 use anyhow::{Context, Result, bail};
-use futures::future::{Either, select};
+use futures::future::{Either, select, try_join};
 use sheaf_catalog::Ledger;
 use sheaf_coordinator::{Maintenance, StoreClient};
 use sheaf_core::{AggregatorId, Cluster, ServerId, timeouts};
@@ -19,7 +19,7 @@ use sheaf_net::os::variables::{self, environment};
 use sheaf_net::os::{Runtime, Site};
 use sheaf_server::{OsDisk, Server, Sharing};
 
-use crate::{metrics, sys};
+use crate::{metrics, own_host, sys};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -127,7 +127,11 @@ async fn serve_storage(host: &Host, site: &Site, process: Process) -> Result<Inf
     let _warning =
         host.task(warn_of_ignored_settings(host.clone(), cluster.clone(), ledger.clone()));
     let _keeping = host.task(keep(host.clone(), cluster, ledger, id, server.clone()));
-    Ok(sheaf_server::listen(server, &rebuilding).await?)
+    // Beside the serving, since hundreds of names may take long to look up.
+    let file = site.cluster.clone();
+    let check = host.blocking(move || own_host::require_one_domain(&file, id));
+    let listen = async { Ok(sheaf_server::listen(server, &rebuilding).await?) };
+    try_join(check, listen).await.map(|((), never)| never)
 }
 
 /// The catalog may start later than this server, so it is asked until it answers.
@@ -156,7 +160,7 @@ async fn keep(
             .reporting_degraded(move |bytes| server.note_degraded(bytes));
         async move { maintenance.run(on).await }
     };
-    with_latest(&host, cluster, keep).await
+    server.while_in_service(|| with_latest(&host, cluster.clone(), &keep)).await
 }
 
 /// Does `work`, and starts it afresh whenever the cluster file lists other servers or aggregators.

@@ -15,6 +15,11 @@ pub fn line(text: impl Display) -> Result<()> {
     Ok(writeln!(io::stdout(), "{text}")?)
 }
 
+/// Prints a line on standard error, and unlike `eprintln!` does not panic if nobody is reading.
+pub fn remark(text: impl Display) {
+    writeln!(io::stderr(), "sheaf: {text}").ok();
+}
+
 /// Columns with a heading and no borders, which `awk` reads as easily as a person.
 pub fn table<const N: usize>(
     heading: [&str; N],

@@ -50,6 +50,8 @@ pub struct Attempt<'a> {
     pub refused_commits: u32,
     /// The attempts that wrote what it may inherit. On servers, that is read before the commit.
     pub inherits_from: BTreeSet<AttemptId>,
+    /// Whether it only revises a draft on servers. The draft's close then reads back what it writes.
+    pub only_revises: bool,
     /// The policy of its file, if that has one, once it has been opened.
     pub file_policy: Option<FilePolicy>,
     /// In a folder, the directory of the checkpoint that its tasks read.
@@ -71,6 +73,8 @@ pub struct Attempt<'a> {
     pub last_epoch: Epoch,
     /// Servers that answer, but get no more writes because their syncs have failed or been late.
     pub avoided: BTreeSet<ServerId>,
+    /// Those of them that were only late in an earlier round, and are used again if a task fails.
+    pub once_late: BTreeSet<ServerId>,
     pub seals: Seals,
     pub report: Report,
     pub retry: RetryPolicy<'a>,
@@ -101,6 +105,7 @@ impl<'a> Attempt<'a> {
             confirmers: Confirmers::new(),
             refused_commits: 0,
             inherits_from: BTreeSet::new(),
+            only_revises: false,
             file_policy: None,
             source: String::new(),
             begun_from: None,
@@ -112,6 +117,7 @@ impl<'a> Attempt<'a> {
             yielding,
             last_epoch,
             avoided,
+            once_late: BTreeSet::new(),
             seals: Seals::default(),
             report,
             retry,

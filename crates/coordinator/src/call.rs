@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::try_join;
-use sheaf_core::arrays::{Contents, Inventory, SavedReplicas};
+use sheaf_core::arrays::{Contents, Inventory};
 use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
 use sheaf_core::folder::Format;
-use sheaf_core::image::{Manifest, Root};
+use sheaf_core::image::{Manifest, Root, Segment};
 use sheaf_core::layers::stack;
 use sheaf_core::message::aggregator::{Done, Task};
 use sheaf_core::message::post::Pass;
@@ -42,11 +42,14 @@ async fn keep_pinging(context: &Context, tree: &dyn JobTree, retry: RetryPolicy<
     }
 }
 
-/// By how much the `declared` bytes have shrunk in tasks that are `done`. Those also store what they compact.
-fn shrinkage_of(declared: u64, done: &[Done]) -> u64 {
-    let segments = done.iter().flat_map(|done| &done.segments);
-    let plain: u128 = segments.clone().map(|segment| u128::from(segment.bytes)).sum();
-    let shrinkage: u128 = segments.map(|segment| u128::from(segment.shrinkage)).sum();
+/// By how much the `declared` bytes have shrunk in their `segments`. Those also store what was compacted.
+pub fn shrinkage_of(declared: u64, segments: impl Iterator<Item: AsRef<Segment>>) -> u64 {
+    let mut plain = 0;
+    let mut shrinkage = 0;
+    for segment in segments {
+        plain += u128::from(segment.as_ref().bytes);
+        shrinkage += u128::from(segment.as_ref().shrinkage);
+    }
     (shrinkage * u128::from(declared) / plain.max(1)) as u64
 }
 
@@ -88,16 +91,12 @@ impl<'a> RunningCall<'a> {
     }
 
     /// Carries the call out, and gives the outcome that the catalog has recorded.
-    pub async fn decide(
-        &mut self,
-        summary: SummaryResult,
-        replicas: &mut SavedReplicas,
-    ) -> Outcome {
+    pub async fn decide(&mut self, summary: SummaryResult) -> Outcome {
         let context = self.attempt.context;
         let pings = keep_pinging(context, self.tree, self.attempt.retry.clone());
         let result = tokio::select! {
             biased;
-            result = self.run(summary, replicas) => result,
+            result = self.run(summary) => result,
             never = pings => match never {},
         };
         match result {
@@ -107,11 +106,7 @@ impl<'a> RunningCall<'a> {
     }
 
     /// Gives the outcome that the catalog has recorded, or else an error that has yet to be recorded.
-    async fn run(
-        &mut self,
-        summary: SummaryResult,
-        replicas: &mut SavedReplicas,
-    ) -> Result<Outcome, SheafError> {
+    async fn run(&mut self, summary: SummaryResult) -> Result<Outcome, SheafError> {
         let mut summary = summary?;
         (self.attempt.report.bytes, self.attempt.report.pieces) = (summary.bytes, summary.pieces);
         match summary.intent.clone() {
@@ -128,19 +123,14 @@ impl<'a> RunningCall<'a> {
                 if !speaks_for_all {
                     return Ok(self.hand_back(inventory).await);
                 }
-                replicas.check(&inventory)?;
+                inventory.check_replicated()?;
                 if !inventory.is_settled() {
                     return Ok(self.hand_back(inventory).await);
                 }
                 let arrays = inventory.contents().clone();
                 let new =
                     NewCheckpoint { file, number, size: arrays.file_size(), inherit: true, arrays };
-                let outcome = self.save_and_commit(summary, new).await?;
-                if outcome.is_ok() {
-                    replicas.note(&inventory);
-                    events::replicas_differ(self.attempt.id, &inventory);
-                }
-                Ok(outcome)
+                self.save_and_commit(summary, new).await
             }
             Intent::Load { file, number, saved_by, only_finds } => {
                 let file = self.attempt.stored_name(&file).await?;
@@ -218,7 +208,8 @@ impl<'a> RunningCall<'a> {
             let layout = arrays.layout();
             async move {
                 // In another layout, inherited bytes would land in the wrong array.
-                let fits = layout.is_empty() || call.attempt.arrays(base).await?.layout() == layout;
+                let fits =
+                    layout.is_empty() || call.attempt.arrays(base).await?.is_laid_out_like(&layout);
                 call.save(summary, size, fits.then_some(base)).await
             }
             .boxed()
@@ -244,7 +235,8 @@ impl<'a> RunningCall<'a> {
         let ahead = self.attempt.context.backend.while_writing(self.attempt.id, &old);
         let (done, ()) = try_join(self.transfer(&tasks, Moves::All), ahead.map(Ok)).await?;
         self.fingerprints.checked = fingerprint;
-        self.attempt.report.shrinkage = shrinkage_of(self.attempt.report.bytes, &done);
+        let segments = done.iter().flat_map(|done| &done.segments);
+        self.attempt.report.shrinkage = shrinkage_of(self.attempt.report.bytes, segments);
         self.attempt.context.host.step(Step::Written).await;
 
         let saved = tasks.iter().zip(done).filter_map(|(task, done)| Some((task.cell()?, done)));

@@ -1,11 +1,12 @@
 //! What every attempt of a process shares.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use sheaf_catalog::Ledger;
 use sheaf_core::image::Root;
-use sheaf_core::{Cluster, ServerId, timeouts};
+use sheaf_core::{Cluster, ServerId, Status, timeouts};
 use sheaf_net::Host;
 use sheaf_store::{Reader, SegmentReader, Servers, Storage, open_storage};
 
@@ -27,6 +28,8 @@ pub struct Context {
     pub(crate) backend: Arc<dyn Backend>,
     /// The servers of the latest renewal, whose links all other renewals of this context share.
     pub(crate) renewed_servers: Arc<Mutex<Option<Arc<Servers>>>>,
+    /// For how long [`Self::retry_catalog`] asks.
+    pub(crate) catalog_patience: Duration,
 }
 
 impl Context {
@@ -47,7 +50,9 @@ impl Context {
         let storage = open_storage(host, &servers);
         let backend = backend::open(host, cluster.stripe);
         let renewed_servers = Arc::default();
-        Self { host: host.clone(), cluster, ledger, servers, storage, backend, renewed_servers }
+        let catalog_patience = timeouts::maintenance_catalog_retry(&cluster);
+        let host = host.clone();
+        Self { host, cluster, ledger, servers, storage, backend, renewed_servers, catalog_patience }
     }
 
     /// The same context, with its tasks on another `host` of this machine.
@@ -58,6 +63,13 @@ impl Context {
     /// The same context, with another `ledger` of the same catalog.
     pub fn with_ledger(&self, ledger: Ledger) -> Self {
         Self { ledger, ..self.clone() }
+    }
+
+    /// The same context, for a step of a job. That must outlast any outage that may only delay a job.
+    pub(crate) fn for_job(&self) -> Self {
+        let silence = timeouts::silence_without_job(&self.cluster);
+        let catalog_patience = timeouts::refuse_after(&self.cluster, silence, Status::Unavailable);
+        Self { catalog_patience, ..self.clone() }
     }
 
     /// This context with the cluster file as it is now, if that has changed.

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use sheaf_core::arrays::SavedReplicas;
 use sheaf_core::encoded::Compression;
 use sheaf_core::fingerprint::FingerprintKey;
 use sheaf_core::message::job::Node;
@@ -26,7 +25,6 @@ pub struct Coordinator {
     domains: Domains,
     compression: Compression,
     fingerprints: Fingerprints,
-    replicas: SavedReplicas,
     /// The wait for a rank in the last call, if the library is to make that call again.
     carried_wait: Option<(Rank, Duration)>,
 }
@@ -47,7 +45,6 @@ impl Coordinator {
             domains,
             compression: Compression::Off,
             fingerprints,
-            replicas: SavedReplicas::default(),
             carried_wait: None,
         }
     }
@@ -75,7 +72,7 @@ impl Coordinator {
         let mut call = RunningCall::new(attempt, tree, self.domains, &mut self.fingerprints);
         let outcome = tokio::select! {
             biased;
-            outcome = call.decide(summary, &mut self.replicas) => outcome,
+            outcome = call.decide(summary) => outcome,
             never = self.context.renew_by_proxy(id, every, Some(tree)) => match never {},
         };
         host.step(Step::Decided).await;
@@ -97,8 +94,7 @@ impl Coordinator {
     async fn follow_cluster_file(&mut self) {
         if let Some(context) = self.context.renewed().await {
             let renewed = Self::new(context, self.pool.nodes(), self.silence, self.domains);
-            let renewed = renewed.compressing(self.compression);
-            *self = Self { replicas: std::mem::take(&mut self.replicas), ..renewed };
+            *self = renewed.compressing(self.compression);
         }
     }
 }

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, stream};
 use sheaf_core::ObjectId;
+use sheaf_core::catalog_log::Policy;
 use sheaf_core::image::{Index, LostParts, Segment};
 use sheaf_core::roster::Roster;
 use sheaf_store::SegmentReader;
@@ -25,6 +26,15 @@ pub(crate) struct Crowding {
 }
 
 impl Context {
+    /// The lists by which a command judges redundancy: the catalog's, and that of its own cluster file.
+    /// The catalog follows new files only after some seconds, and an operator asks just then.
+    pub(crate) fn rosters_for_judging(&self, policy: Option<&Policy>) -> Vec<Roster> {
+        let mut rosters = Vec::from_iter(policy.map(|policy| policy.roster.shared_domains()));
+        rosters.push(Roster::of(&self.cluster).shared_domains());
+        rosters.dedup();
+        rosters
+    }
+
     /// The crowded parts of these `segments`. No index is read if no servers share a domain.
     pub(crate) async fn crowded_parts(&self, roster: &Roster, segments: &[&Segment]) -> Crowding {
         let shared = roster.shared_domains();

@@ -1,17 +1,17 @@
 //! A leader that passes the root's tasks on to the nodes of its [group](sheaf_core::scatter::Groups), so that
 //! the root of N nodes has links to about √N.
 //!
-//! A deputy decides nothing, and sends each task at most once. When the root withdraws a task, or its link
-//! closes, the deputy withdraws the task too.
+//! A deputy decides nothing, and sends each task at most once. When the root withdraws a task, so does the
+//! deputy. When the root's link breaks, so does the deputy's, and the root asks the node itself for the answer.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
+use sheaf_core::NodeId;
 use sheaf_core::message::aggregator::{
-    AggregatorError, Appoint, Done, FindMembersLateFile, IntroduceMember, NotPassedOn, PassOn,
+    AggregatorError, Appoint, CheckMembersGrant, Done, GrantStatus, IntroduceMember, NotPassedOn,
+    PassOn,
 };
-use sheaf_core::{NodeId, ObjectId};
 use sheaf_net::{Incoming, Router, Service};
 
 use crate::context::Context;
@@ -23,7 +23,7 @@ pub fn deputy_service(context: &Context) -> Service {
         .on(Deputy::appoint)
         .on(Deputy::introduce_member)
         .on(Deputy::pass_on)
-        .on(Deputy::find_late_file)
+        .on(Deputy::check_grant)
         .build()
 }
 
@@ -47,21 +47,21 @@ impl Deputy {
 
     async fn pass_on(
         self: Arc<Self>,
-        Incoming { request: PassOn(node, task), .. }: Incoming<PassOn>,
+        Incoming { request: PassOn(node, task), link, .. }: Incoming<PassOn>,
     ) -> Result<Result<Done, AggregatorError>, NotPassedOn> {
-        match self.pool_with(node)?.run_task(node.0 as usize, task).await {
+        match self.pool_with(node)?.send_task(node.0 as usize, &task, Some(link)).await {
             Err(AggregatorError::NotSent(..)) => Err(NotPassedOn::NotSent),
             Err(AggregatorError::NotAnswered(_, why)) => Err(NotPassedOn::NotAnswered(why)),
             answer => Ok(answer),
         }
     }
 
-    async fn find_late_file(
+    async fn check_grant(
         self: Arc<Self>,
-        asked: Incoming<FindMembersLateFile>,
-    ) -> Option<(ObjectId, Duration)> {
-        let FindMembersLateFile(node, request) = asked.request;
-        self.pool_with(node).ok()?.find_late_file(node.0 as usize, request).await
+        asked: Incoming<CheckMembersGrant>,
+    ) -> Option<GrantStatus> {
+        let CheckMembersGrant(node, request) = asked.request;
+        self.pool_with(node).ok()?.check_grant(node.0 as usize, request).await
     }
 
     fn pool_with(&self, node: NodeId) -> Result<Arc<AggregatorPool>, NotPassedOn> {

@@ -23,7 +23,9 @@ use sheaf_store::{Reader, Rebuild, SegmentWriter, Writer};
 use crate::attempt::Attempt;
 use crate::context::Context;
 use crate::events;
-use crate::late_seal::{Findings, Overtaken, Question, Round, does_parity_cover_absent};
+use crate::late_seal::{
+    Findings, Overtaken, Question, Round, does_parity_cover_absent, outwait_cut,
+};
 use crate::task::PlannedTask;
 
 /// One after another, each group of a manifest would wait for the slowest server.
@@ -90,6 +92,7 @@ impl Attempt<'_> {
             // This grows with each round, so a server that is only slow is in time in the end.
             let spent = self.report.phases.transfer + (self.context.host.now() - began);
             self.avoided = &avoided_before | &machine.servers_to_avoid();
+            self.once_late = &machine.only_late_servers() - &avoided_before;
             let mut round = Round { machine, saves, findings: &mut findings, spent };
             let event = match round.machine.action() {
                 Action::Store(manifests) => {
@@ -130,8 +133,8 @@ impl Attempt<'_> {
                 }
                 Action::Redo(cells) => self.redo(cells, saves).await.map(Event::Redone),
                 Action::Retry(error) => {
-                    if error.status == Status::NoSpace {
-                        self.cleanup.start();
+                    if error.status == Status::NoSpace && !self.retry.is_refused() {
+                        self.cleanup.start(self.target.clone());
                         self.cleanup.finished().await;
                     }
                     if !std::mem::take(&mut is_failure_noted) || !may_pass(error) {
@@ -212,7 +215,14 @@ impl Attempt<'_> {
         Ok(lacking)
     }
 
-    /// Inherited parts are also read, unless an earlier round has put them in `found_intact`.
+    /// Whether `part` must be read before the commit. An old one may have rotted, and a disk may spoil a
+    /// new one and still sync it. Either would use up the loss that the checkpoint is to survive.
+    fn must_read(&self, part: &Part) -> bool {
+        let writer = part.object.attempt;
+        self.inherits_from.contains(&writer) || writer == self.id && !self.only_revises
+    }
+
+    /// Parts are also read, unless an earlier round has put them in `found_intact`.
     async fn confirm(
         &mut self,
         round: &mut Round<'_>,
@@ -225,21 +235,30 @@ impl Attempt<'_> {
         }
         host.step(Step::Sealed).await;
         let mut unread = parts.to_vec();
-        unread.retain(|part| self.inherits_from.contains(&part.object.attempt));
+        unread.retain(|part| self.must_read(part));
         unread.retain(|part| !found_intact.contains(part));
         if host.has_bug(InjectedBug::InheritsUnread) {
             unread.clear();
         }
         let mut lacking = UnconfirmedParts::new();
         // Reading may take minutes, for which a save that lacks servers must not wait. While servers restart,
-        // asking first would only wait for one more of them.
-        let confirms_first = unread.is_empty() || !round.findings.has_seen_restart;
+        // asking first would only wait for one more of them. Nor is it needed after a seal of all the parts.
+        let has_just_sealed =
+            !round.findings.has_failed && parts.iter().all(|part| part.object.attempt == self.id);
+        let confirms_first =
+            unread.is_empty() || !(round.findings.has_seen_restart || has_just_sealed);
         if confirms_first {
             lacking = self.have_confirmed(round, parts, true).await?;
         }
         if lacking.is_empty() && !unread.is_empty() {
             // Nor must a save that loses its servers meanwhile.
-            let too_few = until_too_few_servers(context, self.policy.parity, parts, round.spent);
+            let too_few = until_too_few_servers(
+                context,
+                self.policy.parity,
+                parts,
+                round.spent,
+                self.silence,
+            );
             lacking = tokio::select! {
                 biased;
                 damaged = self.have_read(round, &unread, found_intact) => damaged?,
@@ -370,6 +389,7 @@ async fn until_too_few_servers(
     parity: u8,
     parts: &[&Part],
     spent: Duration,
+    silence: Duration,
 ) -> UnconfirmedParts {
     let Context { host, cluster, servers, .. } = context;
     let tick = timeouts::stuck_attempt_tick(cluster);
@@ -378,6 +398,11 @@ async fn until_too_few_servers(
         // A server that has done its reading is asked nothing else, so its death would not show.
         host.timeout(tick, servers.health()).await;
         if !does_parity_cover_absent(context, parity).await {
+            if outwait_cut(context, silence).await {
+                // Some servers count as down until a dial that began during the cut has ended.
+                host.sleep(timeouts::link_silence(cluster)).await;
+                continue;
+            }
             let (lacking, _) = servers.confirm_after(parts.iter().map(|part| **part), spent).await;
             if !lacking.is_empty() {
                 return lacking;

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use sheaf_core::arrays::{Dissent, Inventory};
 use sheaf_core::message::aggregator::AggregatorError;
 use sheaf_core::plan::Grant;
 use sheaf_core::summary::LastEntry;
@@ -51,19 +50,6 @@ fn succeeded(event: &str, attempt: AttemptId, file: &FileName, report: &Report) 
         late_file = late_file.as_ref().map(|(path, _)| path.as_str()),
         late_file_seconds = late_file.as_ref().map(|(_, waited)| waited.as_secs_f64()),
         "the call succeeded"
-    );
-}
-
-/// One warning for all the replicated arrays of a committed save whose cells differ between ranks.
-pub fn replicas_differ(attempt: AttemptId, inventory: &Inventory) {
-    let Some(Dissent { array, lowest, other }) = inventory.dissents().next() else { return };
-    let arrays: Vec<_> = inventory.dissents().map(|dissent| &dissent.array.name).collect();
-    tracing::warn!(
-        event = "replicas_differ",
-        %attempt,
-        ?arrays,
-        "rank {lowest} and rank {other} gave different values for {array}. Rank {lowest}'s are \
-         saved, and a restart gives them to all ranks"
     );
 }
 

@@ -2,6 +2,7 @@
 
 use sheaf_catalog::Recollection;
 use sheaf_core::records::RunOutcomes;
+use sheaf_core::summary::{Intent, SummaryResult};
 use sheaf_core::{AttemptId, RunId, timeouts};
 
 use crate::context::Context;
@@ -9,6 +10,14 @@ use crate::events;
 use crate::replicas::ServerReplicas;
 
 impl Context {
+    /// Notes what the call `id` asks for, so that [`Self::give_up`] knows where to look for its commit.
+    pub fn note_entry(&self, id: AttemptId, summary: Option<&SummaryResult>) {
+        let Some(Ok(summary)) = summary else { return };
+        if let Intent::Save { file, .. } | Intent::SaveArrays { file, .. } = &summary.intent {
+            self.backend.note_save(id, file);
+        }
+    }
+
     /// Declares a run lost, and waits to learn what had become of its calls up to `id` by then.
     pub async fn give_up(&self, id: AttemptId, reason: &str, recall: &Recollection) -> RunOutcomes {
         events::lost(id.run, reason);

@@ -32,8 +32,13 @@ impl Attempt<'_> {
     ) -> Result<Vec<KeptCheckpoint>, SheafError> {
         let Opened { holds, policy, mut record } = self.open_with_quorum(file, purpose).await?;
         self.is_open = true;
+        if matches!(purpose, Purpose::Load(_)) {
+            self.retry.note_only_reads();
+        }
         // A save to a draft commits no checkpoint. The draft's close reads all of it.
-        if matches!(purpose, Purpose::Save(_)) && file.draft_owner().is_none() {
+        let is_save = matches!(purpose, Purpose::Save(_));
+        self.only_revises = is_save && file.draft_owner().is_some();
+        if is_save && !self.only_revises {
             self.inherits_from =
                 holds.iter().flat_map(|held| &held.root.attempts).copied().collect();
         }
@@ -65,7 +70,7 @@ impl Attempt<'_> {
                 // Otherwise the wait for aggregators would begin only after this one for servers.
                 self.retry.note_aggregators_down(self.pool.are_all_down());
                 match answer {
-                    Err(error) if error == CatalogError::NoQuorum.into() => {
+                    Err(error) if CatalogError::is_no_quorum(&error) => {
                         retries.wait_or_fail(error).await?
                     }
                     Ok(opened) => match self.check_failure_domains(&opened, purpose) {

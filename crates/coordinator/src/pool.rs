@@ -4,6 +4,7 @@
 //! an aggregator, the root dials it itself.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -14,14 +15,14 @@ use sheaf_core::cluster::AggregatorConfig;
 use sheaf_core::codec::encode;
 use sheaf_core::message::Request;
 use sheaf_core::message::aggregator::{
-    AggregatorError, Appoint, Done, FindLateFile, FindMembersLateFile, Introduce, IntroduceMember,
-    NotPassedOn, PassOn, RunTask, Task,
+    AggregatorError, Appoint, CheckGrant, CheckMembersGrant, Done, GrantStatus, Introduce,
+    IntroduceMember, NotPassedOn, PassOn, RunTask, Task,
 };
 use sheaf_core::message::job::Node;
 use sheaf_core::message::watch::ProbeAggregator;
 use sheaf_core::scatter::{Groups, straight_peers};
-use sheaf_core::{AggregatorId, NodeId, ObjectId, timeouts};
-use sheaf_net::{Budget, Link, LinkError, Peer};
+use sheaf_core::{AggregatorId, NodeId, timeouts};
+use sheaf_net::{Budget, Host, Link, LinkError, Peer};
 use tokio::sync::Mutex;
 
 use crate::context::Context;
@@ -31,6 +32,24 @@ use crate::context::Context;
 const MAX_INTRODUCTION_BYTES: usize = 8 << 20;
 /// The root has deputies if its job has this many times more nodes than a node has straight peers.
 const NODES_PER_PEER: usize = 4;
+/// A task fails after so many broken links, since it may be what breaks them.
+const MOST_RESUMPTIONS: usize = 16;
+
+type TaskAnswer = Result<Done, AggregatorError>;
+
+/// A deputy's two links for one task. If the first breaks so does the second, so that the task waits for the root.
+struct Chain {
+    came: Link,
+    onward: Link,
+}
+
+impl Drop for Chain {
+    fn drop(&mut self) {
+        if self.came.is_closed() {
+            self.onward.close();
+        }
+    }
+}
 
 /// Every aggregator of the cluster, in the order of the cluster file, or else of the run's nodes.
 pub struct AggregatorPool {
@@ -46,6 +65,7 @@ pub struct AggregatorPool {
 }
 
 pub struct AggregatorLink {
+    host: Host,
     id: AggregatorId,
     pub peer: Peer,
     /// The node of the run that the aggregator is on, if it is on one.
@@ -62,6 +82,7 @@ pub struct AggregatorLink {
 impl AggregatorLink {
     fn new(context: &Context, id: AggregatorId, address: &str, home: Option<NodeId>) -> Self {
         Self {
+            host: context.host.clone(),
             id,
             peer: Peer::new(&context.host, address, timeouts::link_silence(&context.cluster)),
             home,
@@ -198,24 +219,89 @@ impl AggregatorPool {
             leaders.introduce_rest().await;
         }
         let aggregator = &self.aggregators[index];
-        if let Some(deputy) = self.link_to_deputy(index).await {
-            let failure = match deputy.call(&PassOn(NodeId(index as u32), request.clone())).await {
-                Ok(Ok(answer)) => return answer,
-                Ok(Err(failure)) => failure,
-                Err(why) => {
-                    NotPassedOn::NotAnswered(format!("the node that passes its tasks on: {why}"))
-                }
-            };
-            self.do_without_deputy(index);
-            // A grant that may be running must not be sent again: both would write under one epoch.
-            if let NotPassedOn::NotAnswered(why) = failure {
-                return Err(AggregatorError::NotAnswered(aggregator.id, why));
-            }
+        let was_up = aggregator.peer.last_error().is_none();
+        let answer = match self.pass_on(index, &request).await {
+            Some(answer) => answer,
+            None => self.send_task(index, &request, None).await,
+        };
+        let patience = match answer {
+            // Without patience, a grant that may be running must not be sent again: both would write under one epoch.
+            Err(AggregatorError::NotAnswered(..)) => request.patience,
+            Err(AggregatorError::NotSent(..)) if was_up => request.patience_with_nodes(),
+            _ => Duration::ZERO,
+        };
+        match answer {
+            Err(error) if !patience.is_zero() => self.resume(aggregator, &request, error).await,
+            answer => answer,
         }
+    }
+
+    /// See [`RunTask::patience`]. A node may be away for a whole `silence`, and the call cannot end without it.
+    pub fn patience(&self, silence: Duration) -> Duration {
+        let is_in_job = self.leaders.is_none() && !self.introduction().0.is_empty();
+        if is_in_job { timeouts::job_link_silence(silence) } else { Duration::ZERO }
+    }
+
+    /// Sends a task through the deputy of the aggregator at `index`. Gives `None` if it has not been sent.
+    async fn pass_on(&self, index: usize, request: &RunTask) -> Option<TaskAnswer> {
+        let deputy = self.link_to_deputy(index).await?;
+        let failure = match deputy.call(&PassOn(NodeId(index as u32), request.clone())).await {
+            Ok(Ok(answer)) => return Some(answer),
+            Ok(Err(failure)) => failure,
+            Err(why) => {
+                NotPassedOn::NotAnswered(format!("the node that passes its tasks on: {why}"))
+            }
+        };
+        self.do_without_deputy(index);
+        let NotPassedOn::NotAnswered(why) = failure else { return None };
+        Some(Err(AggregatorError::NotAnswered(self.aggregators[index].id, why)))
+    }
+
+    /// Sends a task straight to the aggregator at `index`, once. A deputy gives the link on which it `came`.
+    pub async fn send_task(
+        &self,
+        index: usize,
+        request: &RunTask,
+        came: Option<Link>,
+    ) -> TaskAnswer {
+        let aggregator = &self.aggregators[index];
         let link = self.introduced_link(aggregator).await;
         let link = link.map_err(|why| AggregatorError::NotSent(aggregator.id, why.to_string()))?;
-        let reply = link.call(&request).await;
-        reply.map_err(|why| AggregatorError::NotAnswered(aggregator.id, why.to_string()))?
+        let reply = pin!(link.call(request));
+        // This is dropped before the call is, which would otherwise withdraw the task.
+        let _chain = came.map(|came| Chain { came, onward: link.clone() });
+        reply.await.map_err(|why| AggregatorError::NotAnswered(aggregator.id, why.to_string()))?
+    }
+
+    /// Asks again for the answer to a task whose link has failed with `error`.
+    async fn resume(
+        &self,
+        aggregator: &AggregatorLink,
+        request: &RunTask,
+        mut error: AggregatorError,
+    ) -> TaskAnswer {
+        let host = &aggregator.host;
+        for _ in 0..MOST_RESUMPTIONS {
+            let reconnect = async {
+                loop {
+                    match self.introduced_link(aggregator).await {
+                        Ok(link) => return link,
+                        Err(_) => host.sleep(timeouts::REDIAL_PAUSE).await,
+                    }
+                }
+            };
+            let Some(link) = host.timeout(request.patience, reconnect).await else { break };
+            match link.call(request).await {
+                Ok(answer) => return answer,
+                Err(why) => {
+                    error = AggregatorError::NotAnswered(aggregator.id, why.to_string());
+                    if !matches!(why, LinkError::Broken(_) | LinkError::Silent(_)) {
+                        break;
+                    }
+                }
+            }
+        }
+        Err(error)
     }
 
     fn deputy_of(&self, index: usize) -> Option<&AggregatorLink> {
@@ -236,13 +322,9 @@ impl AggregatorPool {
     }
 
     /// Asks the aggregator at `index`. If it does not answer, its task's own request says so.
-    pub async fn find_late_file(
-        &self,
-        index: usize,
-        request: FindLateFile,
-    ) -> Option<(ObjectId, Duration)> {
+    pub async fn check_grant(&self, index: usize, request: CheckGrant) -> Option<GrantStatus> {
         if let Some(deputy) = self.link_to_deputy(index).await {
-            return deputy.call(&FindMembersLateFile(NodeId(index as u32), request)).await.ok()?;
+            return deputy.call(&CheckMembersGrant(NodeId(index as u32), request)).await.ok()?;
         }
         self.aggregators[index].peer.link().await.ok()?.call(&request).await.ok()?
     }

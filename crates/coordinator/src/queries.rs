@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use sheaf_catalog::{CatalogError, Snapshot};
+use sheaf_core::SheafError;
 use sheaf_core::image::{Part, Root};
-use sheaf_core::{SheafError, timeouts};
 
 use crate::Context;
 
@@ -19,11 +19,11 @@ impl Context {
         self.reader(root).manifest(root).await.ok().map(|manifest| manifest.parts())
     }
 
-    /// Asks the catalog for long enough to outlast an election.
+    /// Asks the catalog for long enough to outlast an election, or longer [for a job](Self::for_job).
     pub(crate) async fn retry_catalog<T, F: Future<Output = Result<T, CatalogError>>>(
         &self,
         ask: impl Fn() -> F,
     ) -> Result<T, SheafError> {
-        self.ledger.retry_for(timeouts::maintenance_catalog_retry(&self.cluster), ask).await
+        self.ledger.retry_for(self.catalog_patience, ask).await
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use sheaf_catalog::Replicas;
 use sheaf_core::ServerId;
-use sheaf_core::catalog_log::{LogPosition, Policy};
+use sheaf_core::catalog_log::{Policy, Replication};
 use sheaf_core::message::server::Replicate;
 use sheaf_core::quorum::Copies;
 use sheaf_store::Servers;
@@ -36,7 +36,7 @@ impl Replicas for ServerReplicas {
         policy: Option<&Policy>,
         needed: Copies,
         limit: Duration,
-    ) -> (Copies, Vec<LogPosition>) {
+    ) -> Replication {
         let Some(policy) = policy else {
             // No server has started, so none follows this catalog, but one may show it to be outdated.
             let assumed = Policy::of(self.servers.cluster());

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use sheaf_core::message::aggregator::Task;
 use sheaf_core::plan::Grant;
-use sheaf_core::retry::{Lack, RefusalClock, TaskTries, Work, may_pass};
+use sheaf_core::retry::{Lack, RefusalClock, Sign, TaskTries, Work, may_pass};
 use sheaf_core::{SheafError, Status, timeouts};
 use sheaf_net::{Backoff, JoinHandle};
 
@@ -26,6 +26,11 @@ struct State {
     advanced_at: Duration,
     ticker: Weak<Mutex<JoinHandle<()>>>,
     sends_no_probes: bool,
+    /// Whether all that is left for the attempt to do is to read.
+    only_reads: bool,
+    /// The latest errors of tries, for a refusal that comes between two: one for lack of room, and one not.
+    last_no_space: Option<SheafError>,
+    last_other_error: Option<SheafError>,
     /// How many answers from the catalog or the job's nodes are overdue now.
     overdue: u32,
     /// When the attempt was first seen to lack anything.
@@ -35,6 +40,29 @@ struct State {
     has_started_again_after_refusal: bool,
     /// The last task that failed, in a dispatch that was given up.
     hopeless_task: Option<Arc<Task>>,
+}
+
+impl State {
+    fn note_error(&mut self, error: &SheafError) {
+        match error.status {
+            Status::NoSpace => self.last_no_space = Some(error.clone()),
+            _ => self.last_other_error = Some(error.clone()),
+        }
+    }
+
+    /// Why the attempt is to be refused now, without waiting for a try to fail, if it is.
+    fn reason_to_refuse(&self) -> Option<SheafError> {
+        let sign =
+            if self.clock.lacks_servers() { Sign::Shortage } else { self.clock.overdue()? };
+        match sign {
+            Sign::NoRoom => self.last_no_space.clone(),
+            Sign::Failure => self.last_other_error.clone(),
+            Sign::Shortage => Some(Status::Unavailable.because(
+                "more storage servers than this call can do without have been down, stalled or \
+                 very slow for a long time: see `sheaf status`",
+            )),
+        }
+    }
 }
 
 /// Keeps the clock going until it is dropped.
@@ -72,6 +100,11 @@ impl<'a> RetryPolicy<'a> {
     pub fn without_probes(self) -> Self {
         self.state().sends_no_probes = true;
         self
+    }
+
+    /// Takes note that the attempt will write nothing to the servers.
+    pub fn note_only_reads(&self) {
+        self.state().only_reads = true;
     }
 
     /// The state, with its clock brought up to now.
@@ -115,6 +148,7 @@ impl<'a> RetryPolicy<'a> {
                     servers.probe_all();
                 }
                 let supply = servers.supply();
+                let supply = if self.state().only_reads { supply.for_reading() } else { supply };
                 self.state().clock.observe(supply);
                 tracing::debug!(?supply, "the attempt is held up");
             }
@@ -126,15 +160,40 @@ impl<'a> RetryPolicy<'a> {
         &self,
         tries: &mut TaskTries,
         grant: Grant,
-        status: Status,
+        error: &SheafError,
         running: impl Iterator<Item = Grant>,
     ) -> bool {
-        tries.failed(grant, self.lack(status), running, &mut self.state().clock)
+        let lack = self.lack(error.status);
+        let mut state = self.state();
+        state.note_error(error);
+        tries.failed(grant, lack, running, &mut state.clock)
+    }
+
+    /// Ends soon after some task has failed, unless that is done by then.
+    pub async fn until_a_task_fails(&self) {
+        while !self.is_any_task_failing() {
+            self.context.host.sleep(timeouts::stuck_attempt_tick(&self.context.cluster)).await;
+        }
     }
 
     /// See [`RefusalClock::done`].
     pub fn task_done(&self, task: usize) {
         self.state().clock.done(Work::Task(task));
+    }
+
+    /// See [`RefusalClock::is_any_task_failing`].
+    pub fn is_any_task_failing(&self) -> bool {
+        self.state().clock.is_any_task_failing()
+    }
+
+    /// See [`RefusalClock::moved`].
+    pub fn task_moved(&self, ago: Duration) {
+        self.state().clock.moved(ago);
+    }
+
+    /// See [`RefusalClock::note_hope`].
+    pub fn note_hope(&self) {
+        self.state().clock.note_hope();
     }
 
     /// See [`RefusalClock::tasks_ended`].
@@ -155,6 +214,11 @@ impl<'a> RetryPolicy<'a> {
         let mut state = self.state();
         state.is_refused = true;
         state.hopeless_task = task;
+    }
+
+    /// Whether the attempt has been given up.
+    pub fn is_refused(&self) -> bool {
+        self.state().is_refused
     }
 
     /// The task for want of which the attempt was given up, if it was.
@@ -181,7 +245,7 @@ impl<'a> RetryPolicy<'a> {
         }
     }
 
-    /// Runs `work`, and abandons it if [`RefusalClock::lacks_servers`].
+    /// Runs `work`, and abandons it if [`RefusalClock::lacks_servers`] or [`RefusalClock::overdue`].
     pub async fn while_servers_last<T>(
         &self,
         work: impl Future<Output = Result<T, SheafError>>,
@@ -198,12 +262,9 @@ impl<'a> RetryPolicy<'a> {
         loop {
             host.sleep(timeouts::stuck_attempt_tick(cluster)).await;
             let mut state = self.state();
-            if state.clock.lacks_servers() {
+            if let Some(error) = state.reason_to_refuse() {
                 state.is_refused = true;
-                return Status::Unavailable.because(
-                    "more storage servers than this call can do without have been down, stalled or \
-                     very slow for a long time: see `sheaf status`",
-                );
+                return error;
             }
         }
     }
@@ -276,7 +337,9 @@ impl Retries<'_> {
         }
         let lack = self.policy.lack(error.status);
         let mut state = self.policy.state();
-        state.is_refused |= !state.clock.failed(self.work, lack) || state.clock.lacks_servers();
+        state.note_error(&error);
+        state.is_refused |=
+            !state.clock.failed(self.work, lack) || state.reason_to_refuse().is_some();
         if state.is_refused { Err(error) } else { Ok(()) }
     }
 

@@ -62,7 +62,7 @@ impl Attempt<'_> {
     }
 
     /// The servers that the cluster's list lacks, whatever this host's cluster file says of them, and
-    /// those that have confirmed from an address at which they are not in service.
+    /// those for which a process has confirmed that is not in service.
     pub(crate) fn find_retired(&self) -> BTreeSet<ServerId> {
         let in_service = BTreeSet::from_iter(self.policy.roster.servers());
         let listed = self.context.cluster.servers.iter().map(|server| server.id);

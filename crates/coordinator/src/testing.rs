@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use sheaf_catalog::{Ledger, MemoryCatalog};
-use sheaf_core::Cluster;
+use sheaf_core::{Cluster, timeouts};
 use sheaf_net::Host;
 use sheaf_net::testing::TestMachine;
 use sheaf_store::Servers;
@@ -16,6 +16,7 @@ pub fn context(cluster: Cluster) -> Context {
     let servers = Servers::new(&host, &cluster, 0, 1);
     Context {
         renewed_servers: Default::default(),
+        catalog_patience: timeouts::maintenance_catalog_retry(&cluster),
         ledger: Ledger::new(&host, Arc::new(MemoryCatalog::default())),
         storage: sheaf_store::open_storage(&host, &servers),
         backend: crate::backend::open(&host, cluster.stripe),

@@ -12,26 +12,32 @@
 //! - A server's disk can go back too, by starting anew. So a server confirms nothing until it has
 //!   caught up with a verified catalog, and until then its copy counts for less in a verification.
 //! - Recovery copies one server's records back into the catalog, in a new generation. A server
-//!   gives up its own history only for a later generation that is verified.
+//!   gives up its own history only for a later generation that is verified, and not if a quorum
+//!   shares that history: replaced hosts can verify an old catalog among themselves. So can old disks,
+//!   so only a recovery makes it give up a change that it knows to have been durable.
 //! - A server that has objects and no copy is never new. No empty catalog is verified against it.
 //!   If more servers are like it than parity covers, nothing shows that a catalog is the newest, so
 //!   they set their objects aside before they follow one.
 //! - So does every server after a recovery, and one whose disk may be a backup.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
+use crate::ancestry::Ancestry;
 use crate::codec::{at_most, checked};
+use crate::quorum::Copies;
 use crate::roster::Roster;
 use crate::tally::Tally;
-use crate::{AttemptId, Cluster, ServerId};
+use crate::{AttemptId, Boot, Cluster, ServerId};
 
 /// How many of the newest changes the log, and every [`History`], keeps at least.
 pub const KEPT_CHANGES: usize = 256;
 
 /// One state of the catalog. The default is that of an empty catalog.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct LogPosition {
     /// Rises when the catalog is recovered, or verified without hearing every server. See
     /// [`generation_after`].
@@ -68,6 +74,12 @@ pub struct Policy {
     pub former_roster: Option<Roster>,
     /// Where the one process listens that has each [number](crate::numbers).
     pub addresses: BTreeMap<ServerId, String>,
+    /// Which process that is, unless the number is [vacant](Self::is_vacant).
+    pub boots: BTreeMap<ServerId, Boot>,
+    /// The first of the processes that have passed each number on by restarting, up to its holder.
+    pub tenures: BTreeMap<ServerId, Boot>,
+    /// The tenures of hosts that the operator has given up, by [recovering](Self::restore_number) on others.
+    pub abandoned: BTreeSet<Boot>,
 }
 
 checked! {
@@ -89,6 +101,9 @@ impl Policy {
             roster: Roster::of(cluster),
             former_roster: None,
             addresses: cluster.servers.iter().map(|one| (one.id, one.address.clone())).collect(),
+            boots: BTreeMap::new(),
+            tenures: BTreeMap::new(),
+            abandoned: BTreeSet::new(),
         }
     }
 
@@ -125,6 +140,8 @@ impl Policy {
 pub struct Head {
     /// The end of the log.
     pub position: LogPosition,
+    /// The generations before the present one.
+    pub ancestry: Ancestry,
     /// Entries up to this index have been removed. A quorum of servers had them by then.
     pub trimmed: u64,
     /// Changes up to this index are known to be durable on the servers.
@@ -165,9 +182,13 @@ impl Head {
 
     /// Whether the catalog has all that a copy at `position` has, as far as its log can tell.
     pub fn includes(&self, position: LogPosition, entry: Option<&LogEntry>) -> bool {
+        let was_trimmed = || {
+            position.index <= self.trimmed
+                && !self.ancestry.rules_out(self.position.generation, position)
+        };
         position.generation <= self.position.generation
             && position.index <= self.position.index
-            && entry.map_or(position.index <= self.trimmed, |entry| entry.nonce == position.nonce)
+            && entry.map_or_else(was_trimmed, |entry| entry.nonce == position.nonce)
     }
 }
 
@@ -193,6 +214,8 @@ pub struct History {
     /// Their nonces, the newest last.
     #[serde(deserialize_with = "nonces")]
     pub nonces: VecDeque<u64>,
+    /// The generations before that of the newest.
+    pub ancestry: Ancestry,
 }
 
 fn nonces<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<VecDeque<u64>, D::Error> {
@@ -217,9 +240,12 @@ impl History {
         LogPosition { generation: self.generation, index: self.index, nonce }
     }
 
-    /// Each change's index and nonce, the oldest first.
-    pub fn changes(&self) -> impl Iterator<Item = (u64, u64)> + '_ {
-        (self.index + 1 - self.nonces.len() as u64..).zip(self.nonces.iter().copied())
+    /// The state after each change, the oldest first.
+    pub fn changes(&self) -> impl Iterator<Item = LogPosition> + '_ {
+        let generation = |index| self.ancestry.generation_with(index).unwrap_or(self.generation);
+        (self.index + 1 - self.nonces.len() as u64..)
+            .zip(self.nonces.iter().copied())
+            .map(move |(index, nonce)| LogPosition { generation: generation(index), index, nonce })
     }
 
     fn nonce_at(&self, index: u64) -> Option<u64> {
@@ -233,23 +259,47 @@ impl History {
             && (position.index == 0 || self.nonce_at(position.index) == Some(position.nonce))
     }
 
-    /// Whether the copy has the change with this index and nonce, or has gone too far to tell.
-    pub fn may_include(&self, (index, nonce): (u64, u64)) -> bool {
-        index <= self.index && self.nonce_at(index).is_none_or(|own| own == nonce)
+    /// Whether the copy has this `change`, or has gone too far to tell.
+    pub fn may_include(&self, change: LogPosition) -> bool {
+        match self.nonce_at(change.index) {
+            Some(own) => own == change.nonce,
+            None => change.index <= self.index && !self.ancestry.rules_out(self.generation, change),
+        }
     }
 
     /// Whether the copy has had a change since it was at `position`, as far as it can tell.
     pub fn has_passed(&self, position: LogPosition) -> bool {
         position.generation <= self.generation
             && position.index < self.index
-            && self.may_include((position.index, position.nonce))
+            && self.may_include(position)
     }
 
     /// Adds the changes that come straight after it.
     pub fn extend(&mut self, later: &Self) {
         (self.generation, self.index) = (later.generation, later.index);
+        self.ancestry.clone_from(&later.ancestry);
         self.nonces.extend(&later.nonces);
         self.nonces.drain(..self.nonces.len().saturating_sub(KEPT_CHANGES));
+    }
+}
+
+/// What the servers have said when they were asked to copy a state of the catalog.
+#[derive(Debug, Clone, Default)]
+pub struct Replication {
+    /// How safe that state is.
+    pub copies: Copies,
+    /// The servers that have it.
+    pub holders: BTreeSet<ServerId>,
+    /// The copies that have gone further and, without a quorum, those whose servers did not confirm.
+    pub others: BTreeMap<ServerId, LogPosition>,
+    /// The servers that were asked at another address than the catalog has for them.
+    pub elsewhere: BTreeSet<ServerId>,
+}
+
+impl Replication {
+    /// The servers that have answered, and so would have exposed a catalog that lacks their changes.
+    pub fn witnesses(&self) -> BTreeSet<ServerId> {
+        self.holders.iter().chain(self.others.keys()).copied().collect()
     }
 }
 
@@ -264,6 +314,8 @@ pub struct Changes {
     pub policy: Option<Policy>,
     /// The [`Head::aside_mark`] in the new state.
     pub aside_mark: u64,
+    /// The [`Head::copied`] in the new state.
+    pub copied: u64,
     /// Each record that changed, as the catalog stores it, or `None` if it was removed.
     pub records: BTreeMap<String, Option<Vec<u8>>>,
 }
@@ -282,6 +334,7 @@ impl Changes {
         self.history.extend(&later.history);
         self.policy = later.policy;
         self.aside_mark = later.aside_mark;
+        self.copied = later.copied;
         for (key, value) in later.records {
             match (value, self.since) {
                 (None, None) => self.records.remove(&key),
@@ -298,7 +351,8 @@ mod tests {
     #[test]
     fn a_copy_has_passed_only_earlier_states_of_its_own_history() {
         let at = |generation, index, nonce| LogPosition { generation, index, nonce };
-        let history = History { generation: 2, index: 9, nonces: [70, 80, 90].into() };
+        let history =
+            History { generation: 2, index: 9, nonces: [70, 80, 90].into(), ..History::default() };
         assert!(history.has_passed(at(2, 8, 80)));
         assert!(history.has_passed(at(1, 3, 30)));
         // A server that started here may have done so after the copy was backed up.

@@ -10,6 +10,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use crate::cluster_typos::typo_in;
 use crate::folder::FolderOptions;
 use crate::{AggregatorId, ServerId, SheafError, Status};
 
@@ -27,10 +28,8 @@ pub struct Cluster {
     pub model: Model,
     /// Whether bulk data is encrypted. Everything else always is.
     ///
-    /// It keeps someone on the wire from reading or changing a checkpoint's bytes. It is off
-    /// because one link then moved 2.0 GB/s against 3.3, for 0.91 processor seconds a GB against
-    /// 0.49. Turn it on, on every machine, if others can watch or rewrite the network's packets.
-    /// See journal/transport.md.
+    /// It keeps someone on the wire from reading or changing a checkpoint's bytes. Turn it off
+    /// only if nobody else can watch or rewrite the network's packets. journal/transport.md has its cost.
     pub encrypt: bool,
     /// The ports on which node leaders may listen. By default the system chooses.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -244,7 +243,7 @@ impl Default for Cluster {
             keep: 2,
             parity: 1,
             model: Model::None,
-            encrypt: false,
+            encrypt: true,
             node_ports: None,
             suspect_after: 4.0,
             repair_after: 30.0,
@@ -281,7 +280,8 @@ impl Cluster {
         let invalid =
             |problem: &str| Status::Invalid.because(format!("bad cluster file: {problem}"));
         let cluster: Self = toml::from_str(text).map_err(|error| invalid(&error.to_string()))?;
-        cluster.problem().map_or(Ok(cluster), |problem| Err(invalid(problem)))
+        let problem = cluster.problem().map(str::to_owned).or_else(|| typo_in(&cluster));
+        problem.map_or(Ok(cluster), |problem| Err(invalid(&problem)))
     }
 
     /// The text of the cluster file.
@@ -315,7 +315,12 @@ impl Cluster {
 
     /// The settings of jobs that save to a folder.
     pub fn of_folder(options: FolderOptions) -> Self {
-        Self { folder: Some(options), traits: StoreTraits::FOLDER, ..Self::default() }
+        Self {
+            encrypt: !options.trusts_network,
+            folder: Some(options),
+            traits: StoreTraits::FOLDER,
+            ..Self::default()
+        }
     }
 
     /// The server with this number.

@@ -4,6 +4,10 @@ use std::io;
 
 use crate::{SheafError, Status};
 
+/// Linux's numbers for a lack of descriptors, in the system and in the process. They have no `ErrorKind`.
+const ENFILE: i32 = 23;
+const EMFILE: i32 = 24;
+
 /// What a caller is told when Sheaf could not `verb` the file that is shown as `path`.
 pub fn file_error(verb: &str, path: &str, error: &io::Error) -> SheafError {
     use io::ErrorKind::*;
@@ -21,6 +25,10 @@ pub fn file_error(verb: &str, path: &str, error: &io::Error) -> SheafError {
         }
         NotADirectory | IsADirectory | InvalidFilename => (Status::Invalid, ""),
         NotFound | UnexpectedEof | InvalidData => (Status::Corrupt, ""),
+        _ if error.raw_os_error() == Some(EMFILE) => (Status::Unavailable, "; raise `ulimit -n`"),
+        _ if error.raw_os_error() == Some(ENFILE) => {
+            (Status::Unavailable, "; raise the system's fs.file-max")
+        }
         _ => (Status::Unavailable, ""),
     };
     status.because(format!("cannot {verb} {path}: {error}{advice}"))

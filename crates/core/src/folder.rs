@@ -14,7 +14,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 pub use self::history::{
-    Condition, Description, Expiry, FEW_FILES, Found, error_for_absent, record_of,
+    Asks, Condition, Description, Expiry, FEW_FILES, Found, error_for_absent, record_of,
 };
 pub use self::links::{is_link_on_the_way, link_on_the_way};
 pub use self::mark::{GoneBack, Mark, Stamp};
@@ -73,6 +73,8 @@ pub struct FolderOptions {
     pub adopts: Option<Stamp>,
     /// Whether the job is one rank that only reads, and must leave the folder as it is.
     pub only_looks: bool,
+    /// Whether `SHEAF_ENCRYPT` is off, so that bytes cross the network in the clear.
+    pub trusts_network: bool,
 }
 
 /// What a node finds at `SHEAF_FROM`.

@@ -2,10 +2,12 @@
 //!
 //! Nothing here opens a socket, touches a disk or reads a clock.
 
+pub mod ancestry;
 pub mod arrays;
 pub mod band;
 pub mod catalog_log;
 pub mod cluster;
+mod cluster_typos;
 pub mod codec;
 pub mod comm;
 pub mod digest;

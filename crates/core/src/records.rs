@@ -27,8 +27,8 @@ use crate::{
 pub const MAX_RECORD: usize = 2 << 20;
 /// More checkpoints than fit in that.
 pub const MAX_KEPT: usize = 1 << 17;
-/// Beyond this many series of expired numbers the oldest are joined, and then the numbers between
-/// them count as expired too.
+/// Beyond this many series of expired numbers the oldest are joined, and then nothing says which of the
+/// numbers between them were used.
 pub const MAX_SERIES: usize = 1 << 14;
 
 /// Where the ranks of a job find their coordinator while they join.
@@ -152,7 +152,7 @@ pub struct OpenAttempt {
     pub lease: Duration,
     /// Raised by each renewal of the lease.
     pub renewals: u64,
-    /// The incarnation of the catalog in which it was opened or last renewed.
+    /// The incarnation of the catalog in which it was opened, or last renewed by its opener.
     pub renewed_in: u64,
 }
 
@@ -270,6 +270,8 @@ pub struct File {
     pub expired: Vec<ExpiredSeries>,
     /// How it is stored. On servers a file has none unless `SHEAF_KEEP` has given it its own number.
     pub policy: Option<FilePolicy>,
+    /// On servers, the highest `SHEAF_KEEP` that it was saved with while the cluster's number was no lower.
+    pub least_keep: u32,
     /// Who uses it, if it is a draft.
     pub draft: Option<DraftRecord>,
     /// In a folder, the checkpoints whose descriptions cannot be read, oldest first. Not stored.
@@ -345,16 +347,23 @@ impl File {
         found.ok_or_else(|| self.error_for_absent(name, number))
     }
 
+    fn may_have_expired(&self, number: Checkpoint) -> bool {
+        let replaces = |kept: &KeptCheckpoint| (kept.first_number()..kept.number).contains(&number);
+        self.expired.iter().any(|series| series.contains(number.0))
+            || self.checkpoints.iter().any(replaces)
+    }
+
     /// Why checkpoint `number`, which is not kept, cannot be read.
     pub(crate) fn error_for_absent(&self, name: &FileName, number: Checkpoint) -> SheafError {
-        let has = |series: &ExpiredSeries| series.contains(number.0);
-        let replaces = |kept: &KeptCheckpoint| (kept.first_number()..kept.number).contains(&number);
-        let has_expired = self.expired.iter().any(has) || self.checkpoints.iter().any(replaces);
-        // The status cannot say that this is in doubt, so the message does.
-        let is_joined = self.expired.len() == MAX_SERIES && has(&self.expired[0]);
-        let (status, what_happened) = match has_expired {
-            true if is_joined => (
-                Status::Expired,
+        let is_joined = |oldest: &ExpiredSeries| {
+            self.expired.len() == MAX_SERIES
+                && oldest.step == 1
+                && (oldest.first + 1..oldest.last).contains(&number.0)
+        };
+        let (status, what_happened) = match self.may_have_expired(number) {
+            // Either of the other statuses could be false.
+            true if self.expired.first().is_some_and(is_joined) => (
+                Status::Invalid,
                 "is older than the file's history: it is gone, if it ever existed",
             ),
             true => (Status::Expired, "has been reclaimed"),
@@ -386,13 +395,25 @@ impl File {
     /// Heeds the `SHEAF_KEEP` that a save to servers has `asked` for, and gives the number to keep. That
     /// sets a new file's. It cannot lower an existing one's, or a mistyped setting would drop checkpoints.
     pub fn settle_keep(&mut self, asked: Option<NonZero<u32>>, of_cluster: u32) -> u32 {
-        let present = self.policy.map_or(of_cluster, |policy| policy.keep.get());
+        let present =
+            self.policy.map_or(of_cluster.max(self.least_keep), |policy| policy.keep.get());
         let is_heeded = |asked: &NonZero<u32>| {
             self.draft.is_none() && (self.checkpoints.is_empty() || asked.get() > present)
         };
-        let Some(keep) = asked.filter(is_heeded) else { return present };
-        self.policy = Some(FilePolicy { format: Format::Segments, keep });
+        let Some(keep) = asked.filter(is_heeded) else {
+            if self.policy.is_none() && self.draft.is_none() {
+                // The cluster's number may be lowered later.
+                self.least_keep = self.least_keep.max(asked.map_or(0, NonZero::get));
+            }
+            return present;
+        };
+        self.set_keep(keep);
         keep.get()
+    }
+
+    /// Has a file on servers keep so many checkpoints, from its next save on.
+    pub fn set_keep(&mut self, keep: NonZero<u32>) {
+        self.policy = Some(FilePolicy { format: Format::Segments, keep });
     }
 
     /// Adds `new` if the newest checkpoint is still `base`, and keeps the last `keep`. After an
@@ -422,7 +443,7 @@ impl File {
         }
         if self.checkpoints.len() > MAX_KEPT || stored_size(self) > MAX_RECORD {
             return Err(Status::NoSpace.because(format!(
-                "the catalog has no room for {} checkpoints of {name}: lower `keep`",
+                "the catalog has no room for {} checkpoints of {name}: keep fewer, with `sheaf keep N {name}`",
                 self.checkpoints.len()
             )));
         }
@@ -490,7 +511,7 @@ impl File {
     fn may_descend_from(&self, name: &FileName, (number, saved_by): Identity) -> bool {
         match self.identities().find(|(kept, _)| *kept == number) {
             Some((_, kept)) => kept.zip(saved_by).is_none_or(|(kept, saved_by)| kept == saved_by),
-            None => self.error_for_absent(name, number).status == Status::Expired,
+            None => self.error_for_absent(name, number).status != Status::NotCommitted,
         }
     }
 
@@ -615,12 +636,14 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "known issue"]
     fn an_old_number_that_was_never_used_is_not_called_expired() {
         let mut file = File::default();
         (1..3 * MAX_SERIES as u64).for_each(|root| file.expire(root * root));
-        let status = file.find(&FileName::new("f").unwrap(), Checkpoint(2)).unwrap_err().status;
-        assert!(status == Status::NotCommitted, "known issue: it is {status:?}");
+        for number in 1..1000_u64 {
+            // Only the first number of the joined series is still known to have been used.
+            let expected = if number == 1 { Status::Expired } else { Status::Invalid };
+            assert_eq!(file.error_for_absent(&name(), Checkpoint(number)).status, expected);
+        }
     }
 
     #[test]

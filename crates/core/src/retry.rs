@@ -9,13 +9,19 @@
 //! - **Servers stay out**, and the attempt needs them: see [`Supply`]. The limit is
 //!   [`timeouts::longest_shortage`]. This finds what is slow to fail, or fails only now and then.
 //!
+//! Whatever those two excuse, one `deadline` bounds the sum of an attempt's waits.
+//!
 //! A coordinator that is out of touch may itself be what is cut off. It refuses nothing until it has
 //! been back in touch for a while, and failures add no time meanwhile. The same holds for its own pause.
 //! But servers that it had seen to be out for longer than a cut may last stay out, whatever follows.
 
+mod deadline;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use self::deadline::Deadline;
+pub use self::deadline::Sign;
 use crate::plan::Grant;
 use crate::{Cluster, SheafError, Status, timeouts};
 
@@ -46,6 +52,13 @@ pub enum Supply {
     TooFew,
 }
 
+impl Supply {
+    /// The same for an attempt that only reads, and so may well succeed where no save could.
+    pub fn for_reading(self) -> Self {
+        if self == Self::TooFew { Self::Short } else { self }
+    }
+}
+
 /// Why a try has failed.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lack {
@@ -68,13 +81,7 @@ struct Limits {
     one_try: Duration,
     settling: Duration,
     pause: Duration,
-}
-
-/// A time in which the servers fail the tasks of many aggregators.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
-struct WideFailure {
-    lasted: Duration,
-    since_last: Duration,
+    spell: Duration,
 }
 
 /// Decides when one attempt is refused. All its steps share it.
@@ -100,7 +107,8 @@ pub struct RefusalClock {
     is_shortage_certain: bool,
     /// For how much longer the coordinator must be in touch before it may refuse.
     unsettled_for: Duration,
-    wide_failure: Option<WideFailure>,
+    deadline: Deadline,
+    is_in_folder: bool,
 }
 
 impl RefusalClock {
@@ -115,8 +123,9 @@ impl RefusalClock {
             one_try: timeouts::longest_failing_try(cluster),
             settling: timeouts::back_in_touch(cluster),
             pause: timeouts::overdue_answer(cluster),
+            spell: timeouts::longest_spell(cluster, silence),
         };
-        Self { limits, ..Self::default() }
+        Self { limits, is_in_folder: cluster.folder.is_some(), ..Self::default() }
     }
 
     /// Lets time pass. The caller does so before each event, and every [`timeouts::stuck_attempt_tick`]
@@ -133,8 +142,9 @@ impl RefusalClock {
         if !is_in_touch && self.unsettled_for.is_zero() {
             // It has taken this long to notice.
             self.failing.values_mut().for_each(|time| *time = time.saturating_sub(pause));
-            self.wide_failure.iter_mut().for_each(|it| it.lasted = it.lasted.saturating_sub(pause));
+            self.deadline.doubt(pause);
         }
+        self.deadline.advance(elapsed, is_in_touch && elapsed <= pause, &self.limits);
         if !is_in_touch || elapsed > pause {
             self.unsettled_for = settling;
             return;
@@ -145,12 +155,6 @@ impl RefusalClock {
         let longest = failing.max(2 * one_try);
         self.since_failure = longest.min(self.since_failure + elapsed);
         self.since_progress = (longest + one_try).min(self.since_progress + elapsed);
-        if let Some(wide) = &mut self.wide_failure {
-            wide.lasted += elapsed;
-            wide.since_last += elapsed;
-        }
-        // Tasks were at work for some of so long a gap, so the next failure is other trouble.
-        self.wide_failure.take_if(|it| it.since_last > one_try);
     }
 
     /// Takes note of how the servers are now.
@@ -170,12 +174,34 @@ impl RefusalClock {
             Supply::Enough | Supply::Lagging => self.has_shortage_hurt = false,
             _ => {}
         }
+        if self.is_plainly_short() && self.since_progress >= self.limits.one_try / 2 {
+            self.note_sign(Sign::Shortage);
+        }
     }
 
     /// Takes note that `work` is done.
     pub fn done(&mut self, work: Work) {
         self.failing.remove(&work);
         self.since_progress = Duration::ZERO;
+        if matches!(work, Work::Task(_)) {
+            self.deadline.note_task_done();
+        }
+    }
+
+    /// Takes note that a long task was moving bytes so long `ago`. The time until then did not go into failing.
+    pub fn moved(&mut self, ago: Duration) {
+        self.since_progress = self.since_progress.min(ago);
+        // Any try moves bytes before it finds the store full.
+        if self.lack == Lack::Service && ago < self.since_failure {
+            // A try counts for something all the same, or one that always fails at its end would go on for ever.
+            self.since_failure = self.since_failure.min(ago + self.limits.one_try / 4);
+            self.deadline.note_hope();
+        }
+    }
+
+    /// Takes note that the last failure may be mended, so that the deadline waits for the next.
+    pub fn note_hope(&mut self) {
+        self.deadline.note_hope();
     }
 
     /// Takes note that no task is left to do.
@@ -185,6 +211,10 @@ impl RefusalClock {
 
     /// Takes note that a try at `work` has failed, and says whether to try again.
     pub fn failed(&mut self, work: Work, lack: Lack) -> bool {
+        // A folder may fail twice with a break between, and neither time for long enough to refuse.
+        if !self.is_in_folder {
+            self.note_failure(lack);
+        }
         let was_making_room = std::mem::replace(&mut self.is_making_room, lack != Lack::Service);
         if was_making_room && lack == Lack::Service && self.since_failure > self.limits.pause {
             // The time that this took is no part of an outage that follows it.
@@ -228,15 +258,38 @@ impl RefusalClock {
         self.note_hurt();
     }
 
-    /// Takes note of one more failure of a [`WideFailure`], and says whether that has lasted too long.
-    fn has_failed_widely(&mut self) -> bool {
-        let wide = self.wide_failure.get_or_insert_default();
-        wide.since_last = Duration::ZERO;
-        let stands_still = self.since_progress >= self.limits.one_try;
-        // Servers that are seen to be slow or out have their own limits.
-        let is_unseen = self.supply == Supply::Enough;
-        let is_believed = self.unsettled_for.is_zero();
-        wide.lasted >= self.limits.failing && stands_still && is_unseen && is_believed
+    fn note_failure(&mut self, lack: Lack) {
+        if lack != Lack::Service {
+            self.note_sign(Sign::NoRoom);
+        } else if self.is_plainly_short() {
+            self.note_sign(Sign::Shortage);
+        } else if !self.lives_with_slow_server() {
+            self.note_sign(Sign::Failure);
+        }
+    }
+
+    fn note_sign(&mut self, sign: Sign) {
+        if self.unsettled_for.is_zero() {
+            self.deadline.note(sign, self.since_progress, &self.limits);
+        }
+    }
+
+    /// Whether too many servers have been out for longer than a restart or a slow sync explains.
+    fn is_plainly_short(&self) -> bool {
+        !matches!(self.supply, Supply::Enough | Supply::Lagging)
+            && self.short_for >= self.limits.settling
+            && !self.lives_with_slow_server()
+    }
+
+    /// Whether a refusal on account of a slow server would be late by now, so that a success is better.
+    fn lives_with_slow_server(&self) -> bool {
+        matches!(self.lasting_supply(), Supply::Lagging | Supply::Crawling)
+    }
+
+    /// The last sign of a lack, if the attempt is to be refused at once because its deadline has passed.
+    pub fn overdue(&self) -> Option<Sign> {
+        let may_refuse = !self.failing.is_empty() && self.unsettled_for.is_zero();
+        self.deadline.passed(&self.limits).filter(|_| may_refuse)
     }
 
     fn note_hurt(&mut self) {
@@ -250,7 +303,10 @@ impl RefusalClock {
         let is_slow_try = self.since_failure > one_try && self.since_failure < 2 * one_try;
         let is_second_slow_try = is_slow_try && self.since_progress > self.since_failure + one_try;
         // Tasks were at work for most of so long a gap, unless the attempt was making room.
-        let is_other_trouble = self.since_failure >= 2 * one_try && self.lack == Lack::Service;
+        let is_long_gap = self.since_failure >= 2 * one_try;
+        // So they were if work got done later than any try could have taken to fail.
+        let has_recovered = self.since_failure > one_try + self.since_progress;
+        let is_other_trouble = (is_long_gap || has_recovered) && self.lack == Lack::Service;
         let most = match (work, self.lasting_supply()) {
             // One more try would end too late.
             (Work::Step(_), _) if is_second_slow_try => return failing,
@@ -273,6 +329,11 @@ impl RefusalClock {
             _ => self.limits.shortage,
         };
         if self.short_for >= limit { self.supply } else { Supply::Enough }
+    }
+
+    /// Whether some task has failed, and is still undone.
+    pub fn is_any_task_failing(&self) -> bool {
+        self.failing.keys().any(|work| matches!(work, Work::Task(_)))
     }
 
     /// Whether servers are short, or some work has failed and is still undone.
@@ -321,8 +382,6 @@ pub struct TaskTries {
     failures_in_a_row: BTreeMap<usize, u8>,
     /// The aggregators that the servers have failed since they last worked.
     failed_by_servers: BTreeSet<usize>,
-    /// Whether those have been many since the last failure.
-    have_been_many: bool,
 }
 
 /// Any aggregator may fail once. One that has failed so often in a row is no longer waited for.
@@ -335,7 +394,6 @@ impl TaskTries {
     pub fn works(&mut self, aggregator: usize) {
         self.failures_in_a_row.insert(aggregator, 0);
         self.failed_by_servers.remove(&aggregator);
-        self.have_been_many &= self.failed_by_servers.len() >= MANY_AGGREGATORS;
     }
 
     /// Takes note that `aggregator` is alive, and puts the failure that is noted next down to the servers.
@@ -368,28 +426,25 @@ impl TaskTries {
             true
         };
         clock.note_hurt();
-        let is_hopeless = self.is_hopeless(grant, lack, &running, clock);
-        (is_excused || clock.failed(task, lack)) && !is_hopeless
+        if self.is_hopeless(grant, &running) {
+            clock.note_failure(lack);
+            // The only aggregator that reaches the servers may fail once, and then take long over a task.
+            let may_work = |it: &Grant| {
+                self.failures_in_a_row.get(&it.aggregator) < Some(&FAILURES_TO_LOSE_HOPE)
+            };
+            if running.iter().chain([&grant]).any(may_work) {
+                clock.deadline.note_hope();
+            }
+        }
+        (is_excused || clock.failed(task, lack)) && clock.overdue().is_none()
     }
 
-    /// Tries that are slow to fail overlap, so that each would be excused by another for minutes.
-    /// That ends once the servers have long failed many aggregators, and no other one works.
-    fn is_hopeless(
-        &mut self,
-        failed: Grant,
-        lack: Lack,
-        running: &[Grant],
-        clock: &mut RefusalClock,
-    ) -> bool {
-        let are_many = lack == Lack::Service && self.failed_by_servers.len() >= MANY_AGGREGATORS;
-        let were_many = std::mem::replace(&mut self.have_been_many, are_many);
-        if !(were_many && are_many) {
-            clock.wide_failure = None;
-        }
+    /// Whether the servers have failed many aggregators, and no other one works. Tries that are slow to
+    /// fail overlap, so that each is excused by another. They count towards the deadline all the same.
+    fn is_hopeless(&self, failed: Grant, running: &[Grant]) -> bool {
         let is_untried = |other: &Grant| !self.failures_in_a_row.contains_key(&other.aggregator);
-        are_many
+        self.failed_by_servers.len() >= MANY_AGGREGATORS
             && self.failed_by_servers.contains(&failed.aggregator)
-            && clock.has_failed_widely()
             && self.failures_in_a_row.values().all(|count| *count > 0)
             && !running.iter().any(is_untried)
     }

@@ -101,6 +101,12 @@ impl Policy {
         JointQuorums(rosters.map(|roster| roster.quorums(self.parity)).collect())
     }
 
+    /// Whether `server` is in any list that counts.
+    pub fn lists(&self, server: ServerId) -> bool {
+        let rosters = self.former_roster.iter().chain([&self.roster]);
+        rosters.flat_map(Roster::servers).any(|listed| listed == server)
+    }
+
     /// Whether a quorum may be too few to make a change durable, as one server of two is.
     pub fn reads_with_fewer_than_it_commits(&self) -> bool {
         self.roster.0.len() <= 2 * usize::from(self.parity)

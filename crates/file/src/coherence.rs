@@ -92,6 +92,11 @@ pub fn lock_for_access<'a>(
     })
 }
 
+/// As [`lock_for_access`], for a rank that sets the `size` by itself. That drops every byte from there on.
+pub fn lock_for_resize(state: &SharedState, size: u64) -> Result<MutexGuard<'_, FileState>> {
+    lock_alone(state, || (ByteRange::new(size, ByteRange::ALL.end), Need::WriteAmong))
+}
+
 /// The size of the file, with every write that this rank is due to see.
 pub fn size(state: &SharedState) -> Result<u64> {
     let known = state.lock().draft.known_size();
@@ -125,8 +130,9 @@ fn lock_alone(
     let mut peers = peers.lock();
     let granted = acquire(state, &mut **peers, range, need);
     // Holders may have dropped the bytes that this write was to replace.
-    granted
-        .inspect_err(|error| _ = need.writes().then(|| state.lock().note_loss(Err(error.clone()))))
+    granted.inspect_err(|error| {
+        _ = need.writes().then(|| state.lock().note_lost_write(Err(error.clone())))
+    })
 }
 
 fn acquire<'a>(

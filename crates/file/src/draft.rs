@@ -13,6 +13,7 @@ use sheaf::drafts::{ByteRange, Departure, JobDraft, Session, Vouching, decode, e
 use sheaf::drafts::{Draft, DraftTicket, FIRST_REVISION, FileName, MAX_DEPTH, OpenFlags, RunId};
 use sheaf::{Piece, RankMemory, SheafError, Status};
 use sheaf_core::draft::{Stage, Writers};
+use sheaf_core::open_file::Edit;
 
 use crate::access::{Access, AccessRuns};
 use crate::buffer::WriteBuffer;
@@ -333,6 +334,11 @@ impl OpenDraft {
         self.stored.is_whole(comm)
     }
 
+    /// How many ranks the open has.
+    pub fn ranks(&self) -> u32 {
+        self.stored.ranks
+    }
+
     /// Whether this is rank zero of the open. A later handle may number its ranks differently.
     pub fn is_first_rank(&self) -> bool {
         self.stored.is_first_rank
@@ -351,9 +357,21 @@ impl OpenDraft {
         Ok(self.stored.size()?.max(self.known_size()))
     }
 
-    pub fn resize(&mut self, comm: Comm, size: u64, only_grows: bool) -> Result<()> {
+    /// Publishes, and says whether this `edit` of the size changes the file.
+    pub fn is_changed_by(&mut self, comm: Comm, edit: Edit) -> Result<bool> {
         self.unless_ended()?;
         self.publish_to(comm, PublishGoal::Visible)?;
+        if comm.any(edit.is_change(Some(self.known_size()))) {
+            return Ok(true);
+        }
+        // Another open may have changed the size since this one last looked.
+        self.mark_stale();
+        self.publish_to(comm, PublishGoal::Visible)?;
+        Ok(comm.any(edit.is_change(self.size().ok())))
+    }
+
+    /// [`Self::is_changed_by`] must come first.
+    pub fn resize(&mut self, comm: Comm, size: u64, only_grows: bool) -> Result<()> {
         self.heard_size = 0;
         self.stored.resize(comm, size, only_grows)
     }
@@ -486,6 +504,11 @@ impl OpenDraft {
 
 /// Committing and ending.
 impl OpenDraft {
+    /// Whether this rank has writes, its own or in the overlay, that the draft may lack.
+    pub fn has_unstored(&self) -> bool {
+        !self.has_ended && (self.has_unpublished() || self.stored.has_unstored_overlay())
+    }
+
     /// Puts all that the ranks of `comm` have written in the draft.
     pub fn store_all(&mut self, comm: Comm) -> Result<()> {
         self.unless_ended()?;
@@ -552,16 +575,16 @@ impl OpenDraft {
     }
 
     /// Commits the draft, which must have been synced, as the next checkpoint of the `other` file. That
-    /// inherits the bytes as a reader would, so it needs no more room than a close.
-    pub fn commit_as(&self, other: &FileName) -> Result<()> {
+    /// inherits the bytes as a reader would, so it needs no more room than a close. It is not
+    /// committed unless `check`, which comes after that, finds that they were the right ones.
+    pub fn commit_as(&self, other: &FileName, check: impl Fn() -> Result<()>) -> Result<()> {
         let session = self.stored.session;
         let flags = OpenFlags { create: true, truncate: true, ..OpenFlags::default() };
         let (draft, ticket) = session.wait(session.store().draft_in(None, other, flags))?;
         let mut heir = StoredBytes::new(session, Comm::ALONE, other, ticket);
         let inherited = heir
             .follow(Comm::ALONE, &self.name, self.options.job, Writers::AnyJob)
-            // If the draft had ended, those bytes would be the old checkpoint's.
-            .and_then(|()| self.check_current(Comm::ALONE))
+            .and_then(|()| check())
             .and_then(|()| heir.make_uncommitted());
         match inherited {
             Ok(()) => self.commit(draft, heir.known_size()),
@@ -656,6 +679,11 @@ impl OpenDraft {
         self.share_failure(comm);
     }
 
+    /// Has the draft ended before this process next opens or commits the file.
+    pub fn spoil_before_next_use(&self) {
+        self.stored.session.remember_departure(&self.name, self.spoiling_departure());
+    }
+
     fn spoiling_departure(&self) -> Departure {
         Departure { owner: self.id(), draft: self.stored.revision().draft, discards: true }
     }
@@ -663,9 +691,8 @@ impl OpenDraft {
     /// Collective, for an open that has failed. If the store may not know of that, every rank
     /// remembers it, since any of them may be the next to open the file.
     fn share_failure(&self, comm: Comm) {
-        let session = self.stored.session;
-        if comm.any(session.has_departures(&self.name)) {
-            session.remember_departure(&self.name, self.spoiling_departure());
+        if comm.any(self.stored.session.has_departures(&self.name)) {
+            self.spoil_before_next_use();
         }
     }
 

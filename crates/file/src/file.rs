@@ -13,28 +13,19 @@ use std::sync::{Arc, Weak};
 use parking_lot::{Mutex, MutexGuard};
 use sheaf::Status;
 use sheaf::drafts::{FileName, RunId, decode, encode};
-use sheaf_core::draft::{Stage, Writers};
+use sheaf_core::draft::Stage;
 use sheaf_core::open_file::{Changes, HandleId};
 
 use crate::Result;
-use crate::audience::ask_to_be_shown;
-use crate::coherence::show_to_job;
 use crate::draft::OpenOptions;
-use crate::early_reader::{EarlyReader, IsFollowing};
+use crate::early_reader::EarlyReader;
 use crate::holdings::Peers;
+use crate::other_opens::{
+    OtherOpens, hdf5_opens, list_for_writing, name_being_written, opens_for_writing,
+};
 use crate::session::{delete_stored, session};
 use crate::state::{Closing, FileState, SharedState, lock_together};
 use sheaf_core::comm::Comm;
-
-/// The opens for writing that this process has, the oldest first.
-static WRITING: Mutex<Vec<Writing>> = Mutex::new(Vec::new());
-
-struct Writing {
-    /// The file's name as the program has spelt it.
-    given: FileName,
-    name: FileName,
-    state: Weak<Mutex<FileState>>,
-}
 
 /// The process's read-only handles. Each has a flag, which is set once HDF5 writes that file beside it.
 static READING: Mutex<Vec<(FileName, Weak<AtomicBool>)>> = Mutex::new(Vec::new());
@@ -53,8 +44,7 @@ pub struct OpenFile {
     state: SharedState,
     handle: HandleId,
     first_open: RunId,
-    is_following: IsFollowing,
-    early_reader: Option<Arc<EarlyReader>>,
+    others: OtherOpens,
 }
 
 impl OpenFile {
@@ -73,21 +63,26 @@ impl OpenFile {
         let name = stored_name(comm, &given)?;
         let mut earlier = if options.writes { opens_for_writing(&name) } else { Vec::new() };
         earlier.sort_by_key(|open| common.is_some_and(|common| Arc::ptr_eq(open, common)));
-        let (state, handle) = match share_an_open(comm, &name, &earlier, options)? {
+        let shared =
+            match common.filter(|open| !options.writes && !open.lock().draft.options.writes) {
+                // An open of its own could find a later checkpoint.
+                Some(snapshot) => Some((snapshot.clone(), snapshot.lock().handles.add(comm.size))),
+                None => share_an_open(comm, &name, &earlier, options)?,
+            };
+        let (state, handle) = match shared {
             Some(shared) => shared,
             None => {
                 // The new open must see what this process has written so far, such as a header.
                 let stored = earlier.iter().map(|open| open.lock().store_alone()).collect();
                 let (state, handle) = FileState::open(comm, &name, options, stored)?;
                 if options.writes {
-                    let state = Arc::downgrade(&state);
-                    WRITING.lock().push(Writing { given, name: name.clone(), state });
+                    list_for_writing(given, &name, &state);
                 }
                 (state, handle)
             }
         };
         let first_open = state.lock().draft.id();
-        let is_following = state.lock().is_following.clone();
+        let others = OtherOpens::of(&state);
         let file = Self {
             name,
             job: options.job,
@@ -96,8 +91,7 @@ impl OpenFile {
             state,
             handle,
             first_open,
-            is_following,
-            early_reader: None,
+            others,
         };
         file.introduce_readers(options);
         let is_shared = earlier.iter().any(|open| Arc::ptr_eq(open, &file.state));
@@ -116,7 +110,7 @@ impl OpenFile {
         if !options.writes {
             let mut reading = READING.lock();
             reading.retain(|(_, flag)| flag.strong_count() > 0);
-            reading.push((self.name.clone(), Arc::downgrade(&self.is_following)));
+            reading.push((self.name.clone(), Arc::downgrade(&self.others.is_following)));
         }
         if !hdf5_opens(&self.name).is_empty() {
             let reading = READING.lock();
@@ -132,49 +126,26 @@ impl OpenFile {
         connect: impl FnOnce(&SharedState) -> Option<Box<dyn Peers>>,
     ) -> Result<()> {
         // A job that has no name gets none, and so cannot write, while this handle is open.
-        if self.job != 0 && self.comm.any(!self.is_following.load(Relaxed)) {
+        if self.job != 0 && self.comm.any(!self.others.is_following.load(Relaxed)) {
             let peers = if self.comm.size > 1 { connect(&self.state) } else { None };
             let job = self.state.lock().draft.job_draft();
-            let reader = EarlyReader::new(self.comm, job, self.is_following.clone(), peers)?;
+            let reader = EarlyReader::new(self.comm, job, self.others.is_following.clone(), peers)?;
             self.state.lock().early_reader = Arc::downgrade(&reader);
             let sync = || self.state.lock().draft.sync(self.comm);
-            self.early_reader = reader.enrol(self.comm, sync)?;
+            self.others.early_reader = reader.enrol(self.comm, sync)?;
         }
         Ok(())
     }
 
-    /// Collective, before each read. A read-only handle is no snapshot once it has met an open in which
-    /// HDF5 writes the file. This moves it on to all that those opens have written.
-    ///
-    /// # Errors
-    /// [`Status::Conflict`] once another job has saved the file too.
-    pub fn follow_hdf5_writers(&self, comm: Comm) -> Result<()> {
-        if let Some(reader) = self.early_reader.as_ref().filter(|_| comm.rank == 0) {
-            reader.follow_unless_enrolled();
-        }
-        if self.writes || !comm.any(self.is_following.load(Relaxed)) {
-            return Ok(());
-        }
-        self.have_hdf5_writes_shown(comm)?;
-        self.lock_for(comm).draft.follow(comm, Writers::OwnJob)
-    }
-
-    /// Collective. Returns once the draft has every write of HDF5's that has returned in the job.
-    fn have_hdf5_writes_shown(&self, comm: Comm) -> Result<()> {
-        let own = hdf5_opens(&self.name);
-        comm.agree(own.iter().try_for_each(show_to_job))?;
-        // Beside an open that is in use, no other withholds its writes.
-        if comm.any(own.iter().any(|open| open.lock().is_in_use())) {
-            return Ok(());
-        }
-        let options = self.lock().draft.options;
-        comm.lead(|| ask_to_be_shown(&self.name, options))
+    /// What a call through the handle must heed, on whichever thread it is made.
+    pub fn other_opens(&self) -> &OtherOpens {
+        &self.others
     }
 
     /// Collective. As [`FileState::sync`]. A read-only handle then also sees what HDF5 has not synced.
     pub fn sync(&self) -> Result<()> {
         if !self.writes {
-            self.have_hdf5_writes_shown(self.comm)?;
+            self.others.have_hdf5_writes_shown(self.comm)?;
         }
         self.lock_for(self.comm).sync(self.comm)
     }
@@ -182,9 +153,9 @@ impl OpenFile {
     fn prepare(&self, options: OpenOptions, is_shared: bool) -> Result<()> {
         let mut state = self.lock_for(self.comm);
         if !self.writes && state.draft.stage() == Stage::Showing {
-            self.is_following.store(true, Relaxed);
+            self.others.is_following.store(true, Relaxed);
         }
-        if !state.draft.is_whole(self.comm) {
+        if self.writes && !state.draft.is_whole(self.comm) {
             let vouched = state.draft.vouch_alone();
             state.note_loss(vouched)?;
         }
@@ -209,6 +180,7 @@ impl OpenFile {
         let left = (state.draft.id(), state.handles.changes(self.handle));
         let has_committed = state.close(self.handle, self.comm, how)?;
         drop(state);
+        self.others.note_close();
         if how == Closing::HandOver && !has_committed && left.1.has_ever_changed {
             HANDED_OVER.set(Some(left));
         }
@@ -275,26 +247,12 @@ impl OpenFile {
     }
 }
 
-fn hdf5_opens(name: &FileName) -> Vec<SharedState> {
-    let mut opens = opens_for_writing(name);
-    opens.retain(|open| open.lock().draft.options.flags.is_hdf5);
-    opens
-}
-
-fn opens_for_writing(name: &FileName) -> Vec<SharedState> {
-    let mut writing = WRITING.lock();
-    writing.retain(|open| open.state.strong_count() > 0);
-    let of_file = writing.iter().filter(|open| open.name == *name);
-    of_file.filter_map(|open| open.state.upgrade()).collect()
-}
-
 /// Collective. The one name of the file that a program has spelt as `given`.
 fn stored_name(comm: Comm, given: &FileName) -> Result<FileName> {
     let found = comm.lead_with_bytes(|| {
         // PnetCDF opens a second handle on every rank, and those must not each ask the catalog.
-        let is_same = |open: &&Writing| open.given == *given && open.state.strong_count() > 0;
-        if let Some(open) = WRITING.lock().iter().find(is_same) {
-            return Ok(encode(&open.name));
+        if let Some(name) = name_being_written(given) {
+            return Ok(encode(&name));
         }
         let session = session()?;
         Ok(encode(&session.wait(session.store().stored_name_for_draft(given))?))

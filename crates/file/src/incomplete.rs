@@ -11,9 +11,9 @@ use crate::session::session;
 
 /// How often an open tries to save the file while the job's other opens do so too. A try also fails
 /// beside a rival that has yet to commit.
-const MOST_TRIES: u32 = 8;
+pub const MOST_TRIES: u32 = 8;
 
-fn name_for(file: &FileName) -> Result<FileName> {
+pub fn name_for(file: &FileName) -> Result<FileName> {
     FileName::new(&format!("{file}.incomplete"))
 }
 
@@ -34,9 +34,11 @@ pub fn save(comm: Comm, source: &OpenDraft) -> Result<FileName> {
 fn save_among_rivals(source: &OpenDraft, name: &FileName) -> Result<()> {
     let session = session()?;
     let newest = || session.wait(session.store().file(name)).map(|file| file.highest_number().0);
+    // If the draft had ended, the bytes would be the old checkpoint's.
+    let commit = || source.commit_as(name, || source.check_current(Comm::ALONE));
     let mut after_first_conflict = None;
     for _ in 1..MOST_TRIES {
-        match source.commit_as(name) {
+        match commit() {
             Err(error) if error.status == Status::Conflict => source.check_current(Comm::ALONE)?,
             outcome => return outcome,
         }
@@ -48,5 +50,5 @@ fn save_among_rivals(source: &OpenDraft, name: &FileName) -> Result<()> {
         }
         std::thread::sleep(timeouts::INCOMPLETE_RETRY_PAUSE);
     }
-    source.commit_as(name)
+    commit()
 }

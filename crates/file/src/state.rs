@@ -1,6 +1,6 @@
 //! What a process knows of one open of a file. All its handles on that open share it.
 //!
-//! Once a write has been lost, nothing more is committed through the open. Whatever stores or
+//! Once a write has been lost, no open of the job commits its draft. Whatever stores or
 //! publishes writes takes their only copy, so it goes through [`FileState::move_writes`].
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -10,13 +10,14 @@ use parking_lot::{Mutex, MutexGuard};
 use sheaf::drafts::{FileName, RunId};
 use sheaf::{RankMemory, SheafError, Status};
 use sheaf_core::draft::Stage;
-use sheaf_core::open_file::{CloseVote, HandleId, Handles};
+use sheaf_core::open_file::{CloseVote, Edit, HandleId, Handles};
 
 use crate::access::Access;
 use crate::budget::{self, BudgetUser};
 use crate::draft::{OpenDraft, OpenOptions};
 use crate::early_reader::{EarlyReader, IsFollowing};
 use crate::holdings::Holdings;
+use crate::news::{Counter, News};
 use crate::team::leave_idle_jobs;
 use crate::{Result, incomplete};
 use sheaf_core::comm::{Comm, Failure};
@@ -82,6 +83,8 @@ pub struct FileState {
     pub(crate) handles: Handles,
     /// Absent unless the open has claims.
     pub(crate) holdings: Option<Box<Holdings>>,
+    /// Absent unless the open has several ranks, which see writes only once those are published.
+    news: Option<News>,
     pub(crate) audience: Audience,
     pub(crate) is_following: IsFollowing,
     pub(crate) early_reader: Weak<EarlyReader>,
@@ -122,6 +125,7 @@ impl FileState {
                 draft,
                 handles,
                 holdings: None,
+                news: None,
                 audience: Audience::Open,
                 is_following: IsFollowing::default(),
                 early_reader: Weak::new(),
@@ -148,6 +152,15 @@ impl FileState {
         self.loss.clone().or_else(|| self.is_half_way.then(interrupted)).map_or(Ok(()), Err)
     }
 
+    /// Collective. As [`Self::check`], for all the ranks of `comm`.
+    fn check_together(&self, comm: Comm) -> Result<()> {
+        comm.agree(self.check()).or_else(|first| {
+            // One rank's loss ends the draft for the others, whose errors then do not give the cause.
+            let cause = self.check().err().filter(|error| error.status != Status::PeerLost);
+            comm.agree(cause.map_or(Ok(()), Err)).and(Err(first))
+        })
+    }
+
     /// Does `work`, which may drop writes if it fails or panics. Nothing more is committed then.
     pub(crate) fn move_writes(
         &mut self,
@@ -163,10 +176,36 @@ impl FileState {
         let was_half_way = std::mem::replace(&mut self.is_half_way, true);
         let moved = work(self);
         self.is_half_way = was_half_way;
-        self.note_loss(moved)
+        self.note_lost_write(moved)
     }
 
-    /// If `result` is an error, nothing more can be committed.
+    /// As [`Self::note_loss`], and ends the draft. Otherwise the close of another of the job's opens
+    /// would commit the rest of this one's writes.
+    pub fn note_lost_write(&mut self, result: Result<()>) -> Result<()> {
+        if let Err(error) = &result
+            && self.loss.is_none()
+            && self.draft.is_member()
+            && self.handles.has_uncommitted()
+        {
+            // In a collective call, only the rank that explains the error tells the store at once.
+            match error.message.is_empty() {
+                true => self.draft.spoil_before_next_use(),
+                false => self.draft.spoil(Comm::ALONE),
+            }
+        }
+        self.note_loss(result)
+    }
+
+    /// As [`Self::note_lost_write`], for a call whose error the other ranks are about to learn of. The
+    /// draft lasts until this process next opens or commits the file, so that they meet no other error first.
+    pub fn note_lost_write_ahead(&mut self, error: SheafError) {
+        if self.loss.is_none() && self.draft.is_member() {
+            self.draft.spoil_before_next_use();
+        }
+        self.loss.get_or_insert(error);
+    }
+
+    /// If `result` is an error, nothing more can be committed through this open.
     pub fn note_loss(&mut self, result: Result<()>) -> Result<()> {
         result.inspect_err(|error| _ = self.loss.get_or_insert_with(|| error.clone()))
     }
@@ -211,6 +250,48 @@ impl FileState {
     /// what others have published. Without this call a read may be stale.
     pub fn publish(&mut self, comm: Comm) -> Result<()> {
         self.move_writes(|draft| draft.publish(comm))
+    }
+
+    /// Follows the open of a handle that has all the open's ranks. Only the first such call counts.
+    pub fn expect_news(&mut self, comm: Comm, counter: Option<Counter>) {
+        self.news.get_or_insert_with(|| News::new(comm, counter));
+    }
+
+    /// Follows [`Self::publish`], before a barrier that some ranks of the open may not be in. An error is
+    /// kept for the next call on the file.
+    pub fn tell_absent_ranks(&mut self) {
+        let told = self.news.as_mut().map_or(Ok(()), |news| news.tell(&self.draft));
+        self.note_loss(told).ok();
+    }
+
+    /// Follows a change by the ranks of `comm`. A collective one is seen by all at once.
+    fn note_untold(&mut self, comm: Comm) {
+        if let Some(news) = self.news.as_mut().filter(|_| comm.size == 1) {
+            news.untold = Some(self.draft.round);
+        }
+    }
+
+    fn hear_news(&mut self) {
+        if let Some(news) = &mut self.news {
+            news.hear(&mut self.draft);
+        }
+    }
+
+    /// Comes before and after a barrier with ranks that lack a handle of so many `ranks`.
+    pub fn meet_outsiders(&mut self, ranks: u32) {
+        // Those may all be ranks of the open, which only a handle that has all of them can tell.
+        if ranks == self.draft.ranks() {
+            self.make_way();
+            self.draft.mark_stale();
+        }
+    }
+
+    /// Stores the writes that this process holds, which would otherwise land on top of those that
+    /// another open makes next. An error is kept for the next call on the file.
+    pub(crate) fn make_way(&mut self) {
+        if self.draft.has_unstored() && self.check().is_ok() {
+            self.move_writes(|draft| draft.store_all(Comm::ALONE)).ok();
+        }
     }
 
     /// Puts this process's writes in the draft. An error is kept for the next call on the file.
@@ -276,13 +357,19 @@ impl FileState {
 
     /// As [`Self::publish`], for all the job's opens. Fails if any rank has ever lost a write.
     pub fn sync(&mut self, comm: Comm) -> Result<()> {
-        comm.agree(self.check())?;
+        self.check_together(comm)?;
         self.move_writes(|draft| draft.sync(comm)).inspect(|()| self.note_synced())
+    }
+
+    /// Takes this process's changes for unsynced, since the program has not asked for the syncs so far.
+    pub fn discount_syncs(&mut self) {
+        self.is_unsynced = true;
     }
 
     /// The size of the file, as far as this process can see.
     pub fn size(&mut self) -> Result<u64> {
         self.follow_job(Comm::ALONE);
+        self.hear_news();
         self.draft.size()
     }
 
@@ -305,9 +392,18 @@ impl FileState {
         size: u64,
         only_grows: bool,
     ) -> Result<()> {
-        self.note_change(handle);
         let must_show = self.follow_job(comm);
+        let edit = if only_grows { Edit::Extend(size) } else { Edit::Resize(size) };
+        let mut is_change = true;
+        let compared =
+            self.move_writes(|draft| draft.is_changed_by(comm, edit).map(|it| is_change = it));
+        if !is_change {
+            return Ok(());
+        }
+        self.note_change(handle);
+        compared?;
         self.move_writes(|draft| draft.resize(comm, size, only_grows))?;
+        self.note_untold(comm);
         if must_show { self.move_writes(|draft| draft.sync(comm)) } else { Ok(()) }
     }
 
@@ -324,14 +420,18 @@ impl FileState {
         let access = comm.agree(self.check().map_err(E::from).and(access))?;
         let must_show = self.follow_job(comm);
         if !writes {
+            if comm.size == 1 {
+                self.hear_news();
+            }
             self.move_writes(|draft| draft.publish_for_read(comm, &access))?;
             return Ok(self.draft.read(comm, &access, memory)?);
         }
-        if access.length() > 0 {
+        if Edit::Write(access.length()).is_change(None) {
             self.note_change(handle);
             self.declared += access.length();
         }
         self.move_writes(|draft| draft.write(comm, &access, memory))?;
+        self.note_untold(comm);
         if must_show {
             self.move_writes(|draft| draft.sync(comm))?;
         }
@@ -381,7 +481,7 @@ impl FileState {
     /// Puts all that the ranks of `comm` have written in the draft. Gives the error for the close if
     /// the draft is abandoned, and so safe from any other close too.
     fn store_for_commit(&mut self, comm: Comm, how: Closing) -> Result<Option<SheafError>> {
-        comm.agree(self.check())?;
+        self.check_together(comm)?;
         // This open may share its draft with one that has failed.
         self.draft.finish_departures(comm)?;
         let was_abandoned = self.draft.is_abandoned(comm)?;
@@ -470,6 +570,7 @@ impl FileState {
         if let Some(successor) = successor {
             let ended = std::mem::replace(&mut self.draft, successor);
             self.holdings = None;
+            self.news = None;
             if self.audience == Audience::OpenForNow {
                 self.audience = Audience::Job;
             }

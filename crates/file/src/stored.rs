@@ -49,7 +49,7 @@ pub struct StoredBytes {
     /// Whether this is the open's rank zero.
     pub is_first_rank: bool,
     /// How many ranks the open has.
-    ranks: u32,
+    pub ranks: u32,
     access: DraftAccess,
     revision: Revision,
     /// Whether this rank must ask for the newest revision before it reads.
@@ -102,6 +102,10 @@ impl StoredBytes {
 
     pub fn overlay(&self) -> &Pending {
         self.overlay.writes()
+    }
+
+    pub fn has_unstored_overlay(&self) -> bool {
+        self.overlay.unstored_generation().is_some()
     }
 
     pub fn mark_stale(&mut self) {
@@ -277,8 +281,7 @@ impl StoredBytes {
 
     /// Adds the overlay and the segments of all ranks to the draft, if `status` or `goal` needs it.
     pub fn add_all(&mut self, comm: Comm, status: PublishStatus, goal: PublishGoal) -> Result<()> {
-        let stores_overlay =
-            self.overlay.unstored_generation().is_some() && goal != PublishGoal::Visible;
+        let stores_overlay = self.has_unstored_overlay() && goal != PublishGoal::Visible;
         if !(status.has_segments
             || status.has_full_overlay
             || stores_overlay

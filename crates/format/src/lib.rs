@@ -113,6 +113,14 @@ pub trait Stored: Sized {
     }
 }
 
+/// The version in the header of a `stored` value.
+pub fn version_of(stored: &[u8]) -> Option<u8> {
+    match stored {
+        [MAGIC, _, version, ..] => Some(*version),
+        _ => None,
+    }
+}
+
 /// [`Stored::decode`]. If `bytes` is a `Bytes`, the schema's `Bytes` fields share its memory.
 fn decode_from<T: Stored>(mut bytes: impl Buf) -> Result<T, FormatError> {
     let damaged = |why| FormatError::Damaged(T::NAME, why);

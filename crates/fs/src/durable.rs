@@ -18,6 +18,8 @@ use sheaf_core::codec::checksum;
 use sheaf_core::extents::Extents;
 use sheaf_net::Buffer;
 
+use crate::is_full;
+
 /// The calls on one directory that [`make_names_durable`] needs.
 pub trait DirCalls {
     /// What names a metadata server.
@@ -41,6 +43,30 @@ pub fn make_names_durable(dir: &impl DirCalls) -> io::Result<()> {
         return Ok(());
     }
     dir.servers()?.into_iter().try_for_each(|server| dir.sync_new_file(server))
+}
+
+/// As [`make_names_durable`], for a reader. Gives false if that needs a file which it cannot create.
+pub fn make_names_durable_to_read(
+    dir: &impl DirCalls,
+    may_create: impl FnOnce() -> bool,
+) -> io::Result<bool> {
+    use io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem, Unsupported};
+    match dir.sync() {
+        // Nothing has been changed through such a mount.
+        Err(error)
+            if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem | Unsupported) => {}
+        synced => synced?,
+    }
+    if !dir.is_lustre()? {
+        return Ok(true);
+    }
+    if !may_create() {
+        return Ok(false);
+    }
+    match dir.servers()?.into_iter().try_for_each(|server| dir.sync_new_file(server)) {
+        Err(error) if is_full(&error) => Ok(false),
+        synced => synced.map(|()| true),
+    }
 }
 
 /// The writes to one file that its next sync must read back.

@@ -86,6 +86,11 @@ pub fn parent_dir(path: &str) -> &str {
     path.rsplit_once('/').map_or("", |(parent, _)| parent)
 }
 
+/// The path of `name` in `dir`, which may be the folder itself.
+pub fn path_in(dir: &str, name: &str) -> String {
+    if dir.is_empty() { name.to_owned() } else { format!("{dir}/{name}") }
+}
+
 /// The rest of `path`, if it leads into the folder that `SHEAF_FROM` names.
 pub fn within_from(path: &str) -> Option<&str> {
     let rest = path.strip_prefix(FROM_DIR)?;

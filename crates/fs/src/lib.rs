@@ -19,9 +19,9 @@ pub use data::leases::has_writers;
 pub use data::shared_writes::SharedWrites;
 pub use data::{Data, OpenMode, Readers};
 pub use driver::{file_system, simulated_mount};
-pub use durable::{DirCalls, ReadBack, make_names_durable};
+pub use durable::{DirCalls, ReadBack, make_names_durable, make_names_durable_to_read};
 pub use file_system::{
-    FileSystem, OpenFile, if_present, is_full, may_be_bad_medium, parent_dir, within_from,
+    FileSystem, OpenFile, if_present, is_full, may_be_bad_medium, parent_dir, path_in, within_from,
 };
 pub use names::client_cache::{find_lost_names, is_coherent, is_on_local_disk};
 pub use names::dir_sync::sync_dir;
@@ -30,5 +30,5 @@ pub use names::{FileKind, Names};
 pub use rights::privacy::pass_on_rights;
 pub use rights::private_dir::make_private_dir;
 pub use rights::unmapped::is_own_path;
-pub use rights::{LateRights, Rights, TakenRights};
+pub use rights::{LateRights, MissedRights, Rights, TakenRights};
 pub use site::{check_from, open_site};

@@ -1,11 +1,11 @@
-//! Checking that the folders which the settings name are there.
+//! Checking that the folders which the settings name are there, and may be stores.
 
-use std::fs;
 use std::path::Path;
+use std::{fs, io};
 
 use sheaf_core::SheafError;
 use sheaf_core::file_errors::{file_error, folder_error};
-use sheaf_net::os::{Location, Site};
+use sheaf_net::os::{Location, PathMeaning, Site};
 
 use crate::names::from_folder::FromFolder;
 
@@ -13,6 +13,18 @@ use crate::names::from_folder::FromFolder;
 pub fn check_from(from: &Path) -> Result<(), SheafError> {
     let unusable = |error| file_error("start from", &from.display().to_string(), &error);
     FromFolder::new(from).open().map(drop).map_err(unusable)
+}
+
+/// Fails if the `store`, or the folder to start `from`, is a directory that cannot be one.
+pub(crate) fn check_meanings(store: &Path, from: Option<&Path>) -> Result<(), SheafError> {
+    let check = |variable: &str, path: &Path| {
+        let shown = format!("{} as {variable}", path.display());
+        let meaning = PathMeaning::of(path);
+        let checked = meaning.and_then(|it| it.check_may_be_store().map_err(io::Error::other));
+        checked.map_err(|error| file_error("use", &shown, &error))
+    };
+    check("SHEAF_STORE", store)?;
+    from.map_or(Ok(()), |from| check("SHEAF_FROM", from))
 }
 
 /// Loads a cluster file, or checks that a folder exists.

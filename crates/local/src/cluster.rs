@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use sheaf_core::Cluster;
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::cluster::CatalogKind;
+use sheaf_core::folder::CHECKPOINTS_SUFFIX;
 pub use sheaf_net::os::CLUSTER_FILE;
 use sheaf_net::os::{Keys, Site};
 
@@ -119,7 +120,10 @@ impl LocalCluster {
             pid_files.filter_map(|file| Instance::started_in(dir, &file.path())).collect();
         instances.retain(|instance| instance.state() != ProcessState::Dead);
         Instance::end_all(&instances)?;
-        Ok(instances.len())
+        // A cleaner of old files may have taken their pid files.
+        let unrecorded = Instance::logging_in(dir)?;
+        Instance::end_all(&unrecorded)?;
+        Ok(instances.len() + unrecorded.len())
     }
 
     /// Gives the cluster another shape, or says why that cannot be done.
@@ -171,6 +175,13 @@ pub fn write_site(
     ensure!(
         !secret.exists() && !dir.join(CLUSTER_FILE).exists(),
         "{} holds a cluster, or the remains of one. Choose another folder, or remove this one",
+        dir.display()
+    );
+    let is_stores =
+        |entry: fs::DirEntry| entry.file_name().to_string_lossy().ends_with(CHECKPOINTS_SUFFIX);
+    ensure!(
+        !fs::read_dir(dir).into_iter().flatten().flatten().any(is_stores),
+        "jobs have saved to {}, and could not read that in a cluster's folder. Choose another folder",
         dir.display()
     );
     // Only the key is private. Others must be able to reach the cluster file.

@@ -63,6 +63,23 @@ impl Instance {
         (!is_elsewhere).then_some(instance)
     }
 
+    /// The processes that work in the cluster's folder `dir`, with the arguments and the log of a role.
+    pub(crate) fn logging_in(dir: &Path) -> io::Result<Vec<Self>> {
+        let dir = dir.canonicalize()?;
+        let started_here = |process: fs::DirEntry| {
+            let place = process.path();
+            let output = fs::read_link(place.join("fd/1")).ok()?;
+            let log = output.strip_prefix(dir.join("log")).ok()?.to_str()?;
+            let (role, id) = log.split_once(".log")?.0.split_once('-')?;
+            let arguments = format!("\0{role}\0--id\0{id}\0--cluster\0");
+            let is_ours = fs::read_to_string(place.join("cmdline")).ok()?.contains(&arguments)
+                && fs::read_link(place.join("cwd")).ok()? == dir;
+            let (instance, state) = parse_stat(&fs::read_to_string(place.join("stat")).ok()?)?;
+            (is_ours && state != ProcessState::Dead).then_some(instance)
+        };
+        Ok(fs::read_dir("/proc")?.flatten().filter_map(started_here).collect())
+    }
+
     /// A function that records its caller. It allocates nothing, so it may follow a `fork`.
     pub(crate) fn recorder(
         pid_file: &Path,

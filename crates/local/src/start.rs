@@ -25,6 +25,9 @@ const START_LIMIT: Duration = Duration::from_secs(60);
 const SILENCE_LIMIT: Duration = Duration::from_secs(2);
 /// How long servers get to copy the catalog. One whose disk is full or hangs may never do it.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(5);
+/// How long they get to take their numbers. If all have been moved or restored, they first wait for
+/// any sign of the former ones.
+const NUMBERS_LIMIT: Duration = Duration::from_secs(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 const LOG_LINES_SHOWN: usize = 5;
 
@@ -41,7 +44,7 @@ impl LocalCluster {
             let CommandClient { store, runtime, .. } = &CommandClient::new(self.site().clone(), 1)?;
             let (host, caught_up) = (runtime.host(), store.until_servers_have_caught_up());
             runtime.block_on(host.timeout(CATCH_UP_LIMIT, caught_up));
-            runtime.block_on(host.timeout(CATCH_UP_LIMIT, store.until_servers_have_numbers()));
+            runtime.block_on(host.timeout(NUMBERS_LIMIT, store.until_servers_have_numbers()));
         }
         Ok(started)
     }
@@ -186,6 +189,17 @@ impl LocalCluster {
         if lost.len() <= left.len() {
             return Ok(());
         }
+        let mut servers = self.processes().into_iter().filter(|it| it.role == Role::Server);
+        // A cluster that `sheaf init` has written has no folders yet either.
+        let has_run = |it: &Process| self.log_file(*it).exists() || self.pid_file(*it).exists();
+        // Empty servers would verify the empty catalog, and every model would start from nothing.
+        ensure!(
+            !members.iter().any(has_run) || !servers.all(|server| self.has_lost_folder(server)),
+            "nothing was started, because the folders of the catalog and of all servers are missing or \
+             empty. Mount their disk, or put them back from a backup. To begin again without any \
+             checkpoint, remove {} first",
+            self.dir().display()
+        );
         members.iter().try_for_each(|member| self.kill(*member))?;
         let old = format!("old-{:08x}", fastrand::u32(..));
         for dir in left.into_iter().filter_map(|member: Process| member.dir(self.site())) {
@@ -216,7 +230,14 @@ impl LocalCluster {
             match host.timeout(SILENCE_LIMIT, self.settled(host, process)).await {
                 Some(ProcessState::Dead) => self.start(process)?,
                 Some(ProcessState::Running) => return Ok(None),
-                Some(ProcessState::Paused) | None => {
+                state @ (Some(ProcessState::Paused) | None) => {
+                    if state.is_none()
+                        && let Err(Some(why)) = process.probe(host, self.site()).await
+                        && why.to_string().contains("Sheaf's protocol")
+                    {
+                        let dir = self.dir().display();
+                        bail!("{process} runs another build: {why}. First run `sheaf down {dir}`");
+                    }
                     tracing::warn!("{process} is alive but does not answer, and is left as it is");
                     return Ok(None);
                 }

@@ -131,6 +131,13 @@ impl Secret {
     }
 }
 
+impl From<[u64; 4]> for Secret {
+    /// The words must be the kernel's random numbers.
+    fn from(words: [u64; 4]) -> Self {
+        Self(words)
+    }
+}
+
 /// A handle to the machine.
 #[derive(Clone)]
 pub struct Host(Arc<dyn Machine>);

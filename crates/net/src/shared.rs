@@ -21,6 +21,7 @@ use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 use sheaf_core::message::job::SharedName;
 
+use crate::above_standard;
 use crate::headroom::has_ample_room;
 use crate::pages::HUGE_PAGE;
 
@@ -86,7 +87,7 @@ impl SharedMemory {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
         let flags = MFdFlags::MFD_CLOEXEC | MFdFlags::MFD_ALLOW_SEALING;
-        let file = File::from(memfd_create(label(token).as_str(), flags)?);
+        let file = File::from(above_standard(|| Ok(memfd_create(label(token).as_str(), flags)?))?);
         file.set_len(size)?;
         fcntl(&file, FcntlArg::F_ADD_SEALS(SealFlag::F_SEAL_SHRINK | SealFlag::F_SEAL_SEAL))?;
         let name = SharedName { pid: process::id(), descriptor: file.as_raw_fd(), token, length };
@@ -203,7 +204,7 @@ fn open_file(name: SharedName, options: &fs::OpenOptions) -> io::Result<File> {
     {
         return Err(io::ErrorKind::NotFound.into());
     }
-    options.open(ours)
+    above_standard(|| options.open(ours))
 }
 
 fn shifted(place: ByteRange, by: usize) -> Range<usize> {

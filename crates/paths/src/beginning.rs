@@ -4,12 +4,13 @@ use std::{fs, io};
 
 use rustix::fs::{AtFlags, CWD, OFlags, StatxAttributes, StatxFlags, statx};
 use rustix::process::geteuid;
-use sheaf_fs::is_coherent;
+use sheaf_fs::{CheckedFile, is_coherent};
 
+use crate::copy::sync_length;
 use crate::entry::{Entry, Status};
 use crate::error::{insist, look, may_pass};
 use crate::permissions::{Heritage, can_give_owner, make_file_like, mode_of_new_file};
-use crate::place::{Note, Place, random};
+use crate::place::{Note, Place};
 use crate::reading::has_reader;
 use crate::record::{Draft, Reason, Record, Stage};
 use crate::rights::Rights;
@@ -46,6 +47,8 @@ pub struct Request {
     pub deletes: bool,
     /// Whether any rank has a handle for writing on the file that was left to MPI.
     pub is_written_by_mpi: bool,
+    /// Whether a library may add a handle later, which must find the same version.
+    pub is_opened_again: bool,
     /// Only the leader's counts.
     pub clobber: Clobber,
 }
@@ -128,7 +131,11 @@ fn make_hollow(place: &Place, file: &Status, entry: &Entry) -> io::Result<Option
     use io::ErrorKind::{InvalidInput, NotFound, PermissionDenied, Unsupported};
     let make = || -> io::Result<u64> {
         let model = place.file().open_inode(file.version.inode, OFlags::RDONLY)?.ok_or(NotFound)?;
-        Ok(Status::of(make_file_like(entry, &model)?)?.version.inode)
+        let made = make_file_like(entry, &model)?;
+        if insist(|| CheckedFile::reads_back(&made))? {
+            sync_length(&made, file.version.size)?;
+        }
+        Ok(Status::of(made)?.version.inode)
     };
     match make() {
         // A container refuses a list with a user that it hides as invalid.
@@ -158,22 +165,7 @@ pub fn begin(
     }
     room::make(place, request.job, old.map_or(0, |old| old.room))?;
 
-    let mut draft = Draft {
-        id: random().max(1),
-        inode: 0,
-        stage: Stage::Apart,
-        base: old.map(|old| old.version),
-        keeps_inode: None,
-        copy: None,
-        may_outdate: false,
-        rights: None,
-        handles: 0,
-        writers: 0,
-        members: Vec::new(),
-        has_orphaned_changes: false,
-        is_spoiled: false,
-        is_unprotected: false,
-    };
+    let mut draft = Draft::new(old.map(|old| old.version));
     let entry = place.draft(draft.id);
     let mut make = || {
         // The note comes first. A draft without one would never be named or removed.

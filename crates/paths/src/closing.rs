@@ -15,12 +15,13 @@ use crate::copy::{Copy, copy_share};
 use crate::departures::{Departure, Unsaved};
 use crate::entry::{Status, Version};
 use crate::error::{
-    Error, ErrorKind, Result, if_present, insist, may_pass, outlast_faults, undone,
+    Error, ErrorKind, Result, if_present, insist, look, may_pass, outlast_faults, undone,
 };
 use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Locked, Member, PreviousCopy, Reason, Record, Stage, Wait};
+use crate::regret::Regret;
 use crate::rivals::{self, Overtaken, Own, conflict};
-use crate::{outdated, previous, replaced, rights, undo};
+use crate::{earlier, outdated, previous, replaced, rights, undo};
 
 /// How a handle ends.
 #[repr(C)]
@@ -47,9 +48,14 @@ impl Ending {
     }
 }
 
-/// Why a file is no longer protected once it has been committed.
-pub const IN_PLACE: &str =
-    "the job has closed one of its handles on it, and another now writes in place";
+/// What the user is told if a handle changes a draft that another has committed.
+pub fn notice_of_late_write(place: &Place, job: u64) -> String {
+    format!(
+        "{place} is written in place, since the job has closed one of its handles on it. \
+         Until the others are closed, any previous version is in {}",
+        place.previous(job).path().display()
+    )
+}
 
 /// What the end of a handle has done. Only the leader knows.
 #[derive(Debug, Default)]
@@ -60,10 +66,10 @@ pub struct Ended {
     pub(crate) has_kept_replaced: bool,
     /// Whether the handle has changed the file itself.
     pub has_written_in_place: bool,
-    /// Why it was not, unless the user has been told.
-    pub obstacle: Option<String>,
-    /// What else the user must be told.
-    pub notice: Option<String>,
+    /// On every rank, if the close was [doubted](crate::Handle::doubt_close) and has saved the file.
+    pub regret: Option<Regret>,
+    /// What the user must be told.
+    pub notices: Vec<String>,
 }
 
 /// What all the ranks of a handle have done to the draft.
@@ -106,27 +112,33 @@ pub fn leave(
         if draft.stage == Stage::InPlace && changes != Changes::None {
             // The handle may have made all its changes before another committed them.
             let has_changed = || place.version().is_ok_and(|found| found != draft.base);
-            if draft.copy.is_none() && !draft.is_unprotected && has_changed() {
+            if draft.is_committed_without_notice() && has_changed() {
                 draft.is_unprotected = true;
-                ended.obstacle = Some(IN_PLACE.into());
+                ended.notices.push(notice_of_late_write(place, job));
             }
-            ended.has_written_in_place = draft.is_unprotected || draft.copy.is_some();
+            ended.has_written_in_place = draft.is_unprotected || draft.keeps_inode.is_some();
         }
-        let outcome = settle(place, draft, ending, changes, &own);
+        if ending == Ending::Commit && before.changers.contains(&member.number) {
+            finish_part(draft, member.group);
+        }
+        let is_last = ends_save(draft, member, ending, changes);
+        let outcome = settle(place, draft, ending, changes, is_last, &own);
         // A close that has failed must not be made good, in part, by another handle's.
         draft.is_spoiled |= outcome.is_err();
-        ended.notice = rights::notice_of_lost_group(place, &before, draft);
-        let has_replaced = matches!(outcome, Ok(true)) || before.copy != draft.copy;
+        ended.notices.extend(rights::notice_of_lost_group(place, &before, draft));
+        let has_committed = matches!(outcome, Ok(true));
+        let has_replaced = has_committed || before.copy != draft.copy;
         ended.has_kept_replaced = has_replaced && place.replaced(id).is_file();
+        follow_idle_writers(place, job, &before, draft);
         if draft.handles == 0 {
             clear_up(place, draft, ending);
         } else if outcome.is_err() && draft.stage.awaits_rename() {
             place.make_note(id, Note::Failed).ok();
-        } else if draft.stage == Stage::InPlace && draft.writers == 0 && !draft.is_spoiled {
-            leave_to_readers(draft);
+        } else if draft.stage == Stage::InPlace && is_last && !draft.is_spoiled {
+            leave_to_idle_handles(draft);
         }
         let is_unfinished = draft.stage == Stage::Apart || draft.copy.is_some();
-        let is_left_to_others = is_unfinished && changes != Changes::None;
+        let is_left_to_others = is_unfinished && changes != Changes::None && !has_committed;
         let outcome = match (&place.link, ending) {
             (Some(link), Ending::Delete) => {
                 insist(|| if_present(fs::remove_file(link))).map_err(Error::from).and(outcome)
@@ -152,7 +164,7 @@ pub fn leave(
     };
     leave().map(|has_committed| Ended { has_committed, ..ended }).map_err(|error| {
         let draft = place.draft(id);
-        let advice = if draft.is_file() {
+        let advice = if draft.is_file() && draft.identity() != place.file().identity() {
             format!(". What was written is in {}", draft.path().display())
         } else if place.previous(job).is_file() {
             format!(
@@ -177,14 +189,82 @@ fn clear_up(place: &Place, draft: &Draft, ending: Ending) {
     }
 }
 
-/// The save is over, and only readers have the file. They must see the job's next save, which therefore
-/// keeps the inode, and needs a copy like any other.
-fn leave_to_readers(draft: &mut Draft) {
+/// Once the last idle handle has left without a write, the saves beside it are known to have been whole.
+pub fn follow_idle_writers(place: &Place, job: u64, before: &Draft, draft: &Draft) {
+    let was_last_idle = draft.idle_writers.is_empty() && !before.idle_writers.is_empty();
+    if was_last_idle && draft.copy.is_none() && !draft.is_spoiled {
+        earlier::remove(place, job).ok();
+    }
+}
+
+/// The `group` has written its part, so a handle that it has left idle has none to add.
+pub fn finish_part(draft: &mut Draft, group: u64) {
+    draft.partial_writers.retain(|(_, other)| *other != group);
+    if !draft.finished_groups.contains(&group) {
+        draft.finished_groups.push(group);
+    }
+}
+
+/// Comes before the first change by the handle with this `number`.
+pub fn add_changer(
+    place: &Place,
+    job: u64,
+    draft: &mut Draft,
+    number: u64,
+    group: u64,
+) -> Result<()> {
+    if draft.idle_writers.contains(&(number, group)) {
+        earlier::prefer(place, job)?;
+        // The save that they were opened for is still under way.
+        draft.partial_writers.append(&mut draft.idle_writers);
+    } else {
+        end_earlier_save(place, job, draft, group)?;
+    }
+    draft.changers.push(number);
+    Ok(())
+}
+
+/// If a `group` that begins to write has closed a part already, this is a new save.
+/// The copy must then not stay from before the earlier one, for handles that have sat that out.
+fn end_earlier_save(place: &Place, job: u64, draft: &mut Draft, group: u64) -> Result<()> {
+    let is_at_rest = draft.stage == Stage::InPlace && draft.changers.is_empty();
+    let is_new_save = is_at_rest && draft.finished_groups.contains(&group);
+    if !is_new_save || draft.is_spoiled || !place.flaws(draft.id)?.is_empty() {
+        return Ok(());
+    }
+    let is_idle = |(_, group): &mut (u64, u64)| !draft.finished_groups.contains(group);
+    draft.idle_writers.extend(draft.partial_writers.extract_if(.., is_idle));
+    if !draft.idle_writers.is_empty() {
+        earlier::set_aside(place, job)?;
+    }
+    retire_copy(place, job, draft)?;
+    // The next copy needs the room.
+    replaced::remove_all(place);
+    leave_to_idle_handles(draft);
+    Ok(())
+}
+
+/// Whether the file is whole once this `member` has left its `draft`, or other handles have parts to add.
+pub fn ends_save(draft: &Draft, member: Member, ending: Ending, changes: Changes) -> bool {
+    if draft.awaits_all_writers() || ending == Ending::HandOver {
+        return draft.writers == 0;
+    }
+    // Ranks that have opened the file apart each have a part to write, unless the whole job has just saved it.
+    // Any other idle handle may have been leaked, and must not keep a restart from the job's saves.
+    let is_whole_save = member.is_whole_job && changes == Changes::Synced;
+    draft.changers.is_empty() && (draft.partial_writers.is_empty() || is_whole_save)
+}
+
+/// The save is over, and the handles that are left have changed nothing. They must see the job's next save,
+/// which therefore keeps the inode, and needs a copy like any other.
+pub fn leave_to_idle_handles(draft: &mut Draft) {
     draft.stage = Stage::Uncopied;
-    draft.keeps_inode.get_or_insert(Reason::AlreadyOpen);
+    let reason = if draft.writers > 0 { Reason::IdleWriters } else { Reason::AlreadyOpen };
+    draft.keeps_inode.get_or_insert(reason);
     draft.copy = None;
     draft.has_orphaned_changes = false;
     draft.is_unprotected = false;
+    draft.finished_groups.clear();
 }
 
 /// Follows a close that could not change the record of the draft `id`.
@@ -207,6 +287,7 @@ fn settle(
     draft: &mut Draft,
     ending: Ending,
     changes: Changes,
+    is_last: bool,
     own: &Own,
 ) -> Result<bool> {
     let has_changes = changes == Changes::Synced || draft.has_orphaned_changes;
@@ -223,7 +304,7 @@ fn settle(
             Ok(false)
         }
         _ if draft.copy.is_some() => {
-            settle_beside_copy(place, draft, ending, changes, own).map(|()| false)
+            settle_beside_copy(place, draft, ending, changes, is_last, own).map(|()| false)
         }
         (Stage::Apart, _) if ending == Ending::Abort => {
             draft.is_spoiled = true;
@@ -231,6 +312,12 @@ fn settle(
         }
         // The bytes are where they would be without Sheaf, and MPI has reported any failure.
         (Stage::InPlace, _) if ending == Ending::WithOthers => Ok(false),
+        // The handle has at most created the file, and another has committed that.
+        (Stage::Uncopied, _)
+            if ending == Ending::WithOthers && draft.keeps_inode == Some(Reason::IdleWriters) =>
+        {
+            Ok(false)
+        }
         (_, Changes::Flawed(kind, why)) => Err(kind.because(why)),
         (Stage::InPlace, _) if ending == Ending::HandOver => Ok(false),
         (Stage::InPlace, Changes::Synced) => {
@@ -248,21 +335,21 @@ fn settle(
             draft.has_orphaned_changes = has_changes;
             Ok(false)
         }
-        (Stage::Apart, _) if has_changes => commit(place, draft, own).map(|()| true),
+        (Stage::Apart, _) if has_changes => commit(place, draft, is_last, own).map(|()| true),
         _ => Ok(false),
     }
 }
 
-/// Ends a handle on a file that is written in place. The last writer retires the copy of the previous
+/// Ends a handle on a file that is written in place. The last of the save retires the copy of the previous
 /// version, unless the file may be torn.
 fn settle_beside_copy(
     place: &Place,
     draft: &mut Draft,
     ending: Ending,
     changes: Changes,
+    is_last: bool,
     own: &Own,
 ) -> Result<()> {
-    let is_last = draft.writers == 0;
     if ending == Ending::Abort {
         let is_alone = is_last && !draft.has_orphaned_changes && !draft.is_spoiled;
         let (Some(PreviousCopy::Own { inode }), true) = (draft.copy, is_alone) else {
@@ -281,9 +368,21 @@ fn settle_beside_copy(
     }
     let is_still_torn = draft.copy == Some(PreviousCopy::Inherited) && !draft.has_orphaned_changes;
     if is_last && !draft.is_spoiled && !is_still_torn {
-        previous::retire(place, own.job, draft.id)?;
-        draft.copy = None;
+        retire_copy(place, own.job, draft)?;
     }
+    Ok(())
+}
+
+pub fn retire_copy(place: &Place, job: u64, draft: &mut Draft) -> io::Result<()> {
+    let original = match draft.copy {
+        Some(PreviousCopy::Original(version)) => Some(version),
+        _ => None,
+    };
+    match draft.idle_writers.is_empty() {
+        true => previous::retire(place, job, draft.id, original)?,
+        false => previous::move_on(place, job, draft.id, original)?,
+    }
+    draft.copy = None;
     Ok(())
 }
 
@@ -295,7 +394,7 @@ fn check_lacks_no_write(place: &Place, draft: &Draft) -> Result<()> {
 }
 
 /// Gives the draft the file's name.
-fn commit(place: &Place, draft: &mut Draft, own: &Own) -> Result<()> {
+fn commit(place: &Place, draft: &mut Draft, is_last: bool, own: &Own) -> Result<()> {
     check_lacks_no_write(place, draft)?;
     let has_failed_in_place = previous::exists(place, own.job)?;
     let entry = place.draft(draft.id);
@@ -310,6 +409,12 @@ fn commit(place: &Place, draft: &mut Draft, own: &Own) -> Result<()> {
     if let Some(old) = draft.outdates() {
         outdated::note(place, own.job, draft.id, old)?;
     }
+    // The other handles may be half way through their parts, and from the rename on they write in place.
+    let copy = match is_last {
+        true => None,
+        false if has_failed_in_place => Some(PreviousCopy::Inherited),
+        false => Some(keep_original(place, draft, own.job)?),
+    };
     let previous = place.note(draft.id, Note::Previous);
     let kept =
         insist(|| previous.remove().and_then(|()| if_present(place.file().link_to(&previous))));
@@ -322,20 +427,45 @@ fn commit(place: &Place, draft: &mut Draft, own: &Own) -> Result<()> {
     // ceph-fuse loses sight of the other names of a file that is renamed over.
     place.hidden_dir().find_lost_names();
     rights::after_rename(draft, &previous, &opened);
-    if published.is_ok() && has_previous {
+    if let Some(old) = draft.base.filter(|_| published.is_ok() && has_previous && copy.is_none()) {
         // The commit stands anyway.
-        replaced::keep(place, draft.id, &previous).ok();
+        replaced::keep(place, draft.id, &previous, old).ok();
     }
     previous.remove().ok();
+    if copy.is_some() && draft.stage == Stage::InPlace {
+        place.incomplete_dir().find_lost_names();
+        draft.copy = copy;
+        draft.has_orphaned_changes = true;
+    } else if copy.is_some() && !has_failed_in_place {
+        previous::remove(place, own.job).ok();
+    }
     published?.clear(place, draft.inode, own);
     draft.base = Some(committed.version);
     if draft.handles > 0 {
         place.note_in_place(draft.id);
     }
-    if has_failed_in_place {
-        outlast_faults(|| Ok(previous::retire(place, own.job, draft.id)?))?;
+    if has_failed_in_place && copy.is_none() {
+        outlast_faults(|| Ok(previous::retire(place, own.job, draft.id, None)?))?;
     }
     Ok(())
+}
+
+/// Makes the file that `draft` is about to replace the `job`'s copy. That takes only a link.
+fn keep_original(place: &Place, draft: &Draft, job: u64) -> Result<PreviousCopy> {
+    let found = place.version()?;
+    // A job that has lost already must not stop others.
+    if found.is_some() && found != draft.base {
+        return Err(conflict());
+    }
+    let entry = place.note(draft.id, Note::Copy);
+    let link = || entry.remove().and_then(|()| place.file().link_to(&entry));
+    let copy = match look(link)?.and(found) {
+        Some(version) => PreviousCopy::Original(version),
+        None => previous::make_mark(&entry).map(|()| PreviousCopy::Mark)?,
+    };
+    // The rename that follows deals with rivals.
+    let named = previous::give_name(place, job, &entry, || Ok(()));
+    named.map(|()| copy).inspect_err(|_| _ = entry.remove())
 }
 
 /// Gives the draft the file's name durably, or else takes it back. `has_previous` says whether there
@@ -427,8 +557,11 @@ fn remove_file(place: &Place, job: u64, draft: &mut Draft) -> Result<()> {
 /// has left stays, since the user has been told where to find it.
 fn remove_own_copy(place: &Place, job: u64, draft: &Draft) -> io::Result<()> {
     match draft.copy {
-        Some(PreviousCopy::Own { .. }) => previous::remove(place, job),
-        _ => Ok(()),
+        Some(PreviousCopy::Own { .. } | PreviousCopy::Original(_) | PreviousCopy::Mark) => {
+            earlier::remove(place, job)?;
+            previous::remove(place, job)
+        }
+        Some(PreviousCopy::Inherited) | None => Ok(()),
     }
 }
 

@@ -11,10 +11,10 @@ use sheaf_core::comm::Comm;
 use sheaf_fs::CheckedFile;
 
 use crate::entry::{Entry, Status, Version};
-use crate::error::{Result, if_present, insist, undone};
+use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::permissions::make_file_for_copy;
 use crate::place::{Note, Place};
-use crate::previous::{self, check_no_other_copy};
+use crate::previous;
 use crate::record::{Access, Draft, PreviousCopy, Stage};
 use crate::rivals::{self, Own, conflict};
 
@@ -99,28 +99,37 @@ impl Copy {
     pub fn finish_previous(self, place: &Place, draft: &mut Draft, own: &Own) -> Result<()> {
         let modified = self.source.metadata()?.modified()?;
         self.target.set_times(FileTimes::new().set_modified(modified))?;
-        self.target.sync_all()?;
-        // If another job is changing the file, this copy is torn, and must never be offered to the user.
-        check_no_other_copy(place, own.job)?;
+        sync_length(&self.target, self.work.length)?;
         let inode = self.work.target_inode;
-        let named = place.previous(own.job);
-        let publish = || -> Result<()> {
-            // A loss of power must leave no changed file without its copy, or no copy without its note.
-            place.make_note(own.job, Note::InPlace)?;
-            place.hidden_dir().sync_dir()?;
-            insist(|| if_present(place.note(draft.id, Note::Copy).rename_to(&named)))?;
-            if !named.leads_to(inode)? {
-                return Err(conflict());
-            }
-            rivals::confirm(place, draft.inode, own)?;
-            place.incomplete_dir().sync_dir()?;
-            place.dir.sync_dir()?;
-            if named.leads_to(inode)? { Ok(()) } else { Err(undone().into()) }
+        let confirm = || match place.previous(own.job).leads_to(inode)? {
+            true => rivals::confirm(place, draft.inode, own).map(drop),
+            false => Err(conflict()),
         };
-        publish().inspect_err(|_| _ = previous::remove(place, own.job))?;
+        previous::give_name(place, own.job, &place.note(draft.id, Note::Copy), confirm)?;
         draft.copy = Some(PreviousCopy::Own { inode });
         draft.stage = Stage::InPlace;
         Ok(())
+    }
+}
+
+/// Syncs a file that has been extended to a `length`, which Lustre can lose as it can a write.
+pub fn sync_length(file: &File, length: u64) -> io::Result<()> {
+    file.sync_all()?;
+    let lost = || io::Error::other("the file system has lost a file's length without an error");
+    if file.metadata()?.len() < length { Err(lost()) } else { Ok(()) }
+}
+
+/// For a `draft` that keeps its inode, and cannot be copied. Gives `None` if not even a mark can be made.
+pub fn mark_if_possible(place: &Place, draft: &Draft, own: &Own) -> Result<Option<PreviousCopy>> {
+    let entry = place.note(draft.id, Note::Copy);
+    let confirm = || rivals::confirm(place, draft.inode, own).map(drop);
+    let mark = || {
+        previous::make_mark(&entry)?;
+        previous::give_name(place, own.job, &entry, confirm)
+    };
+    match mark().inspect_err(|_| _ = entry.remove()) {
+        Err(Error { kind: ErrorKind::NoSpace | ErrorKind::Denied, .. }) => Ok(None),
+        marked => marked.map(|()| Some(PreviousCopy::Mark)),
     }
 }
 

@@ -58,6 +58,10 @@ impl Drop for Held {
 }
 
 impl Descriptor {
+    pub fn number(&self) -> Option<RawFd> {
+        self.link.file_name()?.to_str()?.parse().ok()
+    }
+
     /// Opens the same file for reading, even if it has lost its name.
     pub fn open_again(&self) -> io::Result<File> {
         File::open(&self.link)

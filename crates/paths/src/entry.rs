@@ -23,6 +23,7 @@ use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::encode;
 use sheaf_fs::has_writers;
+use sheaf_net::above_standard;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::descriptors;
@@ -143,7 +144,7 @@ impl Top {
 }
 
 fn open_top(path: &Path) -> io::Result<(Arc<OwnedFd>, Identity)> {
-    let opened = fs::open(path, SEARCH, Mode::empty())?;
+    let opened = above_standard(|| Ok(fs::open(path, SEARCH, Mode::empty())?))?;
     let found = Status::of(&opened)?;
     Ok((Arc::new(opened), (found.device, found.version.inode)))
 }
@@ -245,7 +246,8 @@ impl Entry {
 
     fn open_with(&self, flags: OFlags, mode: u32) -> io::Result<File> {
         let flags = flags | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        Ok(fs::openat(self.parent()?, self.name(), flags, Mode::from_raw_mode(mode))?.into())
+        let mode = Mode::from_raw_mode(mode);
+        above_standard(|| Ok(fs::openat(self.parent()?, self.name(), flags, mode)?.into()))
     }
 
     /// Opens whatever has the name, for reading.

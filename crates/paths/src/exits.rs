@@ -8,7 +8,7 @@
 //! 3. All the job's ranks meet there, and the last removes what the pointers lead to.
 //!
 //! The job has no such place unless every rank is known to have the layer, and can see that directory.
-//! Otherwise a rank that has succeeded is as silent as one that has failed, and the first step decides.
+//! Otherwise a rank that has succeeded is as silent as one that has failed, and such a version stays.
 
 use std::ffi::OsString;
 use std::io::{self, ErrorKind};
@@ -17,10 +17,10 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use sheaf_core::comm::Comm;
-use sheaf_fs::{is_full, is_on_local_disk};
+use sheaf_fs::is_on_local_disk;
 
 use crate::place::{Note, Place};
-use crate::replaced::{self, Close};
+use crate::replaced::{self, Close, Pointer};
 use crate::{outdated, reading};
 
 /// What the tags of the names start with that are made beside a version.
@@ -33,7 +33,7 @@ static JOB_MEETING: OnceLock<(PathBuf, Close)> = OnceLock::new();
 
 /// Has all the ranks of the `job` choose their meeting place, if they need one. MPI is about to end.
 pub fn finalize(job: Comm) {
-    let own = best_meeting_place(job);
+    let own = best_meeting_place();
     // Other nodes cannot see a local disk, so any other place wins.
     let bid = |is_shared: bool| u64::from(is_shared) << 32 | u64::from(job.rank + 1);
     let own_bid = own.as_ref().map_or(0, |(is_shared, ..)| bid(*is_shared));
@@ -49,16 +49,18 @@ pub fn finalize(job: Comm) {
     job.max_in_place(&mut bytes);
     let path = PathBuf::from(OsString::from_vec(bytes.into_iter().map(|it| it as u8).collect()));
     if !job.any(!has_version(&path, draft)) {
-        JOB_MEETING.get_or_init(|| (path, Close { draft, rank: job.rank, ranks: job.size }));
+        JOB_MEETING.get_or_init(|| {
+            (path, Close { draft, rank: job.rank, ranks: job.size, is_whole_job: true })
+        });
     }
 }
 
 /// A version that this rank and only some others have replaced: whether other nodes may see it, its
 /// file, and the draft.
-fn best_meeting_place(job: Comm) -> Option<(bool, PathBuf, u64)> {
+fn best_meeting_place() -> Option<(bool, PathBuf, u64)> {
     let mut best = None;
     for (path, close) in replaced::remembered() {
-        if close.rank != 0 || close.ranks >= job.size || !has_version(&path, close.draft) {
+        if close.rank != 0 || close.is_whole_job || !has_version(&path, close.draft) {
             continue;
         }
         if !is_on_local_disk(&path).unwrap_or(true) {
@@ -83,44 +85,36 @@ pub fn exit_with_success() {
         if !is_gone && !is_last_to_come(&place, close, OF_CLOSE) {
             continue;
         }
-        if let Some((host, job)) = &meeting
-            && !is_gone
-            && close.ranks < job.ranks
-        {
-            // On a full disk its room is needed. After any other error it stays, which is safe.
-            if !leave_pointer(host, *job, &place, close).is_err_and(|error| is_full(&error)) {
-                continue;
-            }
+        if is_gone || close.is_whole_job {
+            replaced::remove_one(&place, close.draft);
+        } else if let Some((host, job)) = &meeting {
+            // After an error the version stays, which is safe.
+            leave_pointer(host, *job, &place, close).ok();
         }
-        replaced::remove_one(&place, close.draft);
     }
     if let Some((host, job)) = meeting
         && is_last_to_come(&host, job, OF_JOB)
     {
         // All are read first, since they go with the version beside which they lie.
-        for (file, draft) in pointers(&host, job) {
-            Place::at(&file).inspect(|place| replaced::remove_one(place, draft));
+        for Pointer { place, draft } in pointers(&host, job) {
+            replaced::remove_one(&place, draft);
         }
         replaced::remove_one(&host, job.draft);
     }
 }
 
 fn leave_pointer(host: &Place, job: Close, place: &Place, close: Close) -> io::Result<()> {
-    let draft = format!("{:016x}", close.draft);
-    let pointer = host.tagged_note(job.draft, &format!("{POINTER}-{draft}"), Note::Replaced);
-    pointer.create_symlink(&place.path.join(draft))
+    let tag = format!("{POINTER}-{:016x}", close.draft);
+    let pointer = host.tagged_note(job.draft, &tag, Note::Replaced);
+    pointer.create_symlink(&Pointer::text(&place.path, close.draft))
 }
 
-/// The files and the drafts that the `job`'s ranks have left pointers to.
-fn pointers(host: &Place, job: Close) -> Vec<(PathBuf, u64)> {
+/// Those that the `job`'s ranks have left.
+fn pointers(host: &Place, job: Close) -> Vec<Pointer> {
     let mut notes = host.list_notes().unwrap_or_default();
     notes
         .retain(|it| it.number == job.draft && it.entry.name().to_string_lossy().contains(POINTER));
-    let parse = |text: PathBuf| {
-        let draft = u64::from_str_radix(text.file_name()?.to_str()?, 16).ok()?;
-        Some((text.parent()?.to_owned(), draft))
-    };
-    notes.iter().filter_map(|it| parse(it.entry.read_link().ok()?)).collect()
+    notes.iter().filter_map(|it| Pointer::parse(&it.entry.read_link().ok()?)).collect()
 }
 
 /// Whether all the other ranks of the `close` have come to the `meeting`. They meet in pairs, at a name

@@ -3,25 +3,30 @@
 //! Invariant: MPI changes a draft only once the previous version is safe from that, or has been replaced.
 
 use std::fs::File;
+use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{io, thread};
 
 use rustix::fs::OFlags;
 use sheaf_core::comm::Comm;
+use sheaf_core::open_file::Edit;
 use sheaf_core::timeouts;
+use sheaf_fs::CheckedFile;
 
 use crate::beginning::Request;
-use crate::closing::{self, Changes, Ended, Ending, IN_PLACE};
-use crate::copy::{Copy, Work, copy_share};
+use crate::closing::{self, Changes, Ended, Ending};
+use crate::copy::{Copy, Work, copy_share, mark_if_possible};
 use crate::debts::{Debts, Span};
 use crate::departures::Departure;
 use crate::descriptors::{self, Held};
 use crate::entry::Status;
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
+use crate::guard::Guard;
 use crate::place::{Note, Place, random};
 use crate::reading::ReaderNote;
 use crate::record::{Access, Draft, Locked, Member, PreviousCopy, Record, Stage, Wait};
+use crate::regret::Regret;
 use crate::rivals::{self, Own, conflict};
 use crate::undo::Undo;
 use crate::writers::Writer;
@@ -42,6 +47,10 @@ pub struct Found {
 }
 
 impl Found {
+    pub fn is_identified(&self) -> bool {
+        self.identity.is_some()
+    }
+
     pub fn at(place: &Place, stage: Stage, keeps_inode: bool) -> Self {
         let file = place.file();
         let hold = || Held::new(file.open_as(OFlags::RDONLY | OFlags::NONBLOCK).ok()?);
@@ -53,6 +62,16 @@ impl Found {
     }
 }
 
+/// Whether the record is known to say that a handle changes the draft.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Announced {
+    No,
+    /// This rank knows it.
+    Alone,
+    /// All its ranks know it.
+    Together,
+}
+
 /// One rank's part in an open. The methods that take ranks of `comm` are collective over those of the open.
 #[derive(Debug)]
 pub struct Handle {
@@ -62,18 +81,26 @@ pub struct Handle {
     /// False for a reader of the file itself, which is here only for its note, or to delete the file.
     has_draft: bool,
     _reader_note: Option<Arc<ReaderNote>>,
+    /// Set if the file is left to MPI. The job's record then knows nothing of the handle.
+    guard: Option<Guard>,
     found: Found,
     is_whole_job: bool,
     /// What the record knows this open by.
     number: u64,
+    group: u64,
     writes: bool,
     listing: Option<Writer>,
     /// The draft has reached this stage, at least.
     stage: Stage,
     /// The same, as all the ranks know it. It decides whether they communicate, so they must agree.
     agreed_stage: Stage,
+    announced: Announced,
     has_changed: bool,
     is_unsynced: bool,
+    /// Whether MPI is in a call that changes the draft.
+    is_changing: bool,
+    /// Whether it has had a collective write, whose bytes any of its ranks may have written.
+    has_written_together: bool,
     /// This rank's own descriptor of the draft, if it keeps one.
     descriptor: Option<File>,
     /// Why a change has failed, if one has.
@@ -88,6 +115,7 @@ pub struct Handle {
     /// Whether the draft has been left without the file's tail, for a resize that is yet to be made.
     has_cut_early: bool,
     is_kept_for_user: bool,
+    is_close_doubted: bool,
     /// Whether this rank has seen that another handle's close has failed.
     is_stranded: bool,
     /// What [`ENDS`] was when this rank last looked for that.
@@ -96,6 +124,8 @@ pub struct Handle {
     ends_at_last_look: Option<u64>,
     /// On the leader, what an abort has to put back.
     undo: Option<Undo>,
+    /// MPI's descriptor, if it reads the file itself.
+    pub being_read: Option<RawFd>,
     /// Why the file has had to be left unprotected, until the caller takes it.
     pub obstacle: Option<String>,
     /// What else the user must be told, until the caller takes it.
@@ -125,22 +155,27 @@ impl Handle {
         found: Found,
     ) -> Self {
         let Request { job, is_whole_job, .. } = request;
-        let Member { number, writes } = member;
+        let Member { number, group, writes, .. } = member;
         Self {
             place: place.clone(),
             job,
             draft,
             has_draft: true,
             _reader_note: None,
+            guard: None,
             found,
             is_whole_job,
             number,
+            group,
             writes,
-            listing: writes.then(|| Writer::list(place, job, draft)),
+            listing: writes.then(|| Writer::list(place, job, draft, false)),
             stage,
             agreed_stage: stage,
+            announced: Announced::No,
             has_changed: false,
             is_unsynced: false,
+            is_changing: false,
+            has_written_together: false,
             descriptor: None,
             loss: None,
             is_unwatched: false,
@@ -149,10 +184,12 @@ impl Handle {
             has_excused_loss: false,
             has_cut_early: false,
             is_kept_for_user: false,
+            is_close_doubted: false,
             is_stranded: false,
             ends_at_last_check: None,
             ends_at_last_look: None,
             undo: None,
+            being_read: None,
             obstacle: None,
             notice: None,
         }
@@ -165,9 +202,27 @@ impl Handle {
         number: u64,
         note: Option<Arc<ReaderNote>>,
     ) -> Self {
-        let member = Member { number, writes: false };
+        let member = Member { number, group: 0, writes: false, is_whole_job: request.is_whole_job };
         let handle = Self::new(place, request, number, member, Stage::Removed, Found::default());
         Self { has_draft: false, _reader_note: note, ..handle }
+    }
+
+    /// For a file that MPI has opened by itself, for writing.
+    pub(crate) fn guarded(place: &Place, request: Request, guard: Guard, found: Found) -> Self {
+        let Guard { owner, ledger, member } = guard;
+        let request = Request { job: owner, ..request };
+        let unlisted = Member { writes: false, ..member };
+        Self {
+            guard: Some(guard),
+            writes: true,
+            listing: Some(Writer::list(place, owner, ledger, true)),
+            ..Self::new(place, request, ledger, unlisted, Stage::InPlace, found)
+        }
+    }
+
+    /// Whether MPI has opened the file itself, for writing.
+    pub fn is_left_to_mpi(&self) -> bool {
+        self.guard.is_some()
     }
 
     /// Comes before a library's emptying of a draft that is in place.
@@ -176,7 +231,12 @@ impl Handle {
         Ok(())
     }
 
-    pub(crate) fn note_change(&mut self) {
+    /// Follows an open that has made the file.
+    pub(crate) fn note_creation(&mut self) {
+        self.note_change();
+    }
+
+    fn note_change(&mut self) {
         self.has_changed = true;
         self.is_unsynced = true;
     }
@@ -213,34 +273,49 @@ impl Handle {
         self.draft
     }
 
-    /// Makes the draft ready for an access, by all the ranks of `comm` or else by this one alone.
+    /// Makes the draft ready for an `edit` or else a read, by all the ranks of `comm` or else by this one alone.
     ///
     /// # Errors
     /// If the file could not be copied. MPI must then not make the access.
-    pub fn before(&mut self, comm: Option<Comm>, access: Access) -> Result<()> {
+    pub fn before(&mut self, comm: Option<Comm>, edit: Option<Edit>) -> Result<()> {
         // MPI refuses a change through a handle that only reads.
-        let mut access = if self.writes { access } else { Access::Read };
-        if let (Access::Resize(size), Some(comm)) = (access, comm) {
-            let differs = comm.rank == 0 && self.size() != Some(size);
-            match comm.max_each([differs.into(), size, !size]) {
-                // Some libraries set the size that the file has, at every close.
-                [0, ..] => return Ok(()),
-                // MPI is going to refuse these.
-                [_, largest, not_least] if largest != !not_least || largest > i64::MAX as u64 => {
-                    access = Access::Write;
-                }
-                _ => {}
+        let Some(edit) = edit.filter(|_| self.writes) else {
+            return self.prepare(comm, Access::Read);
+        };
+        let (Edit::Resize(size) | Edit::Extend(size)) = edit else {
+            if edit.is_change(None) {
+                self.note_change();
             }
+            // In a collective call, MPI may have a rank with no bytes write those of others.
+            return self.prepare(comm, Access::Write);
+        };
+        let ranks = comm.unwrap_or(Comm::ALONE);
+        let is_change = ranks.rank == 0 && edit.is_change(self.size());
+        let [is_change, largest, not_least] = ranks.max_each([is_change.into(), size, !size]);
+        if is_change > 0 {
+            self.note_change();
         }
+        let will_be_refused = largest != !not_least || largest > i64::MAX as u64;
+        match edit {
+            // Some libraries set the size that the file has, at every close.
+            Edit::Resize(_) if is_change == 0 => Ok(()),
+            Edit::Resize(_) if !will_be_refused => self.prepare(comm, Access::Resize(size)),
+            // To allocate space, MPI writes back what it reads.
+            _ => self.prepare(comm, Access::Write),
+        }
+    }
+
+    fn prepare(&mut self, comm: Option<Comm>, access: Access) -> Result<()> {
         if access == Access::Write {
             // No abort can follow, and the new version may need the room.
             self.undo = None;
         }
         let changes = access != Access::Read;
-        if changes {
-            self.note_change();
-        }
-        let ready = self.check_for_failed_close(comm).and_then(|()| match comm {
+        self.is_changing |= changes;
+        self.has_written_together |= changes && comm.is_some_and(|comm| comm.size > 1);
+        let checked = self.check_for_failed_close(comm);
+        let announced = checked.and_then(|()| if changes { self.announce(comm) } else { Ok(()) });
+        let ready = announced.and_then(|()| match comm {
             Some(comm) if !self.agreed_stage.allows(access) => {
                 self.separate(comm, access).map(|()| self.agreed_stage = self.stage)
             }
@@ -254,6 +329,48 @@ impl Handle {
             self.look_for_commit().ok();
         }
         ready.map_err(|error| error.explained(|why| format!("cannot use {}: {why}", self.place)))
+    }
+
+    /// Comes before each change. Until the first, another handle's close may have committed the draft
+    /// with no copy, so its stage is read again.
+    fn announce(&mut self, comm: Option<Comm>) -> Result<()> {
+        let wanted = if comm.is_some() { Announced::Together } else { Announced::Alone };
+        if self.announced >= wanted {
+            return Ok(());
+        }
+        let stage =
+            comm.unwrap_or(Comm::ALONE).lead(|| self.join_changers().map(|it| it as u64))?;
+        self.reach(Stage::ALL[stage as usize]);
+        if comm.is_some() {
+            self.agreed_stage = self.stage;
+        }
+        self.announced = wanted;
+        Ok(())
+    }
+
+    /// Gives the draft's stage.
+    fn join_changers(&self) -> Result<Stage> {
+        if let Some(guard) = self.guard {
+            return guard.announce(&self.place).map(|()| self.stage);
+        }
+        // A rival has taken a draft that the record lacks. The close says so.
+        if Record::read(&self.place, self.job)?.draft(self.draft).is_none() {
+            return Ok(self.stage);
+        }
+        let is_listed =
+            |draft: &Draft| draft.awaits_all_writers() || draft.changers.contains(&self.number);
+        let mut locked = match self.lock_unless(is_listed)? {
+            Ok(locked) => locked,
+            Err(stage) => return Ok(stage),
+        };
+        let Some(draft) = locked.record.draft(self.draft) else { return Ok(self.stage) };
+        if is_listed(draft) {
+            return Ok(draft.stage);
+        }
+        closing::add_changer(&self.place, self.job, draft, self.number, self.group)?;
+        let stage = draft.stage;
+        locked.save()?;
+        Ok(stage)
     }
 
     /// The draft's size, if its name still leads to it.
@@ -298,16 +415,14 @@ impl Handle {
         if std::mem::replace(&mut self.ends_at_last_look, ends) == ends {
             return Ok(());
         }
-        let is_news = |draft: &&mut Draft| {
-            draft.stage == Stage::InPlace && draft.copy.is_none() && !draft.is_unprotected
-        };
+        let is_news = |draft: &&mut Draft| draft.is_committed_without_notice();
         if Record::read(&self.place, self.job)?.draft(self.draft).filter(is_news).is_none() {
             return Ok(());
         }
         let mut locked = Locked::take(&self.place, self.job)?;
         if let Some(draft) = locked.record.draft(self.draft).filter(is_news) {
             draft.is_unprotected = true;
-            self.obstacle = Some(IN_PLACE.into());
+            self.notice = Some(closing::notice_of_late_write(&self.place, self.job));
             locked.save()?;
         }
         Ok(())
@@ -316,6 +431,7 @@ impl Handle {
     /// Notes how MPI's change or sync has ended. One that was `refused`, as for a bad argument, has
     /// changed nothing. One that `has_failed` in the file system may have been made in part.
     pub fn after(&mut self, was_refused: bool, has_failed: bool) {
+        self.is_changing = false;
         let has_cut_early = std::mem::take(&mut self.has_cut_early);
         if self.writes && (has_failed || self.is_unwatched || (was_refused && has_cut_early)) {
             self.note_loss(ErrorKind::Io);
@@ -389,6 +505,7 @@ impl Handle {
 
     /// Keeps the previous version whole from now on, whoever changes the draft.
     pub(crate) fn separate_at_once(&mut self, comm: Comm) -> Result<()> {
+        self.announce(Some(comm))?;
         self.separate(comm, Access::Write)?;
         self.agreed_stage = self.stage;
         Ok(())
@@ -414,7 +531,7 @@ impl Handle {
         let mut locked = None;
         let mut copy = Err(conflict());
         let [stage, length, source_inode, target_inode] = comm.lead(|| -> Result<_> {
-            let mut lock = match self.lock_unless_ready(access)? {
+            let mut lock = match self.lock_unless(|draft| draft.stage.allows(access))? {
                 Ok(lock) => lock,
                 Err(stage) => return Ok([stage as u64, 0, 0, 0]),
             };
@@ -450,7 +567,7 @@ impl Handle {
                 copy?.finish_draft(place, draft)?;
             } else {
                 let finished = copy.and_then(|copy| copy.finish_previous(place, draft, &own));
-                self.after_copy_of_previous(draft, finished, may_repeat)?;
+                self.after_copy_of_previous(draft, &own, finished, may_repeat)?;
             }
             let stage = draft.stage;
             locked.save()?;
@@ -494,6 +611,7 @@ impl Handle {
     fn after_copy_of_previous(
         &mut self,
         draft: &mut Draft,
+        own: &Own,
         finished: Result<()>,
         may_repeat: bool,
     ) -> Result<()> {
@@ -516,6 +634,7 @@ impl Handle {
             ErrorKind::Io | ErrorKind::Conflict => Err(error),
             // No copy can be made here, and the program can go on as without Sheaf.
             ErrorKind::NoSpace | ErrorKind::Denied => {
+                draft.copy = mark_if_possible(place, draft, own)?;
                 self.obstacle = error.message.or_else(|| Some("a rank cannot copy it".into()));
                 draft.is_unprotected = true;
                 draft.stage = Stage::InPlace;
@@ -524,15 +643,17 @@ impl Handle {
         }
     }
 
-    /// Gives the lock, or else a stage that allows `access`. The ranks that wait for one rank's copy
+    /// Gives the lock, or else the stage of a draft that `is_ready`. The ranks that wait for one rank's copy
     /// thus need not each take the lock in turn.
-    fn lock_unless_ready(&self, access: Access) -> Result<std::result::Result<Locked, Stage>> {
+    fn lock_unless(
+        &self,
+        is_ready: impl Fn(&Draft) -> bool,
+    ) -> Result<std::result::Result<Locked, Stage>> {
         let mut wait = Wait::beside(&self.place);
         loop {
             let mut record = Record::read(&self.place, self.job)?;
-            match record.draft(self.draft).map(|draft| draft.stage) {
-                Some(stage) if stage.allows(access) => return Ok(Err(stage)),
-                _ => {}
+            if let Some(draft) = record.draft(self.draft).filter(|draft| is_ready(draft)) {
+                return Ok(Err(draft.stage));
             }
             match Locked::try_take(&self.place, self.job, &mut wait)? {
                 Some(locked) => return Ok(Ok(locked)),
@@ -561,6 +682,22 @@ impl Handle {
         if self.writes {
             self.descriptor = self.open_descriptor().ok();
         }
+    }
+
+    /// The descriptor through which the caller must read each change back, if the file system can lose one
+    /// in silence. So it must if that is not known. Without a descriptor, the close then fails.
+    pub fn reader(&mut self) -> Option<&File> {
+        let is_needed = insist(|| match &self.descriptor {
+            Some(draft) => CheckedFile::reads_back(draft),
+            None => CheckedFile::reads_back(&self.place.dir.open_as(OFlags::PATH)?),
+        });
+        if matches!(is_needed, Ok(false)) {
+            return None;
+        }
+        self.descriptor = self.descriptor.take().or_else(|| self.open_descriptor().ok());
+        self.is_unwatched |= self.descriptor.is_none();
+        self.after(false, false);
+        self.descriptor.as_ref()
     }
 
     fn open_descriptor(&self) -> io::Result<File> {
@@ -602,6 +739,20 @@ impl Handle {
         Ok(())
     }
 
+    /// Whether every process of the job has the handle.
+    pub fn is_whole_job(&self) -> bool {
+        self.is_whole_job
+    }
+
+    /// Follows the program's sync of another handle on the draft, which covers this rank's changes so far.
+    pub fn sync_beside(&mut self, is_by_whole_job: bool) {
+        let is_covered = is_by_whole_job || !self.has_written_together;
+        if self.is_unsynced && is_covered && !self.is_changing {
+            // A failure is noted, and fails the close.
+            self.sync().ok();
+        }
+    }
+
     /// Follows the program's own sync. From then on only the user removes the draft, if the job dies.
     ///
     /// # Errors
@@ -622,6 +773,16 @@ impl Handle {
         comm.lead(keep)?;
         self.is_kept_for_user = true;
         Ok(())
+    }
+
+    /// Takes this rank's changes for unsynced, since the program has not asked for the syncs so far.
+    pub fn discount_syncs(&mut self) {
+        self.is_unsynced |= self.has_changed;
+    }
+
+    /// Has the close give a [`Regret`]. All ranks call this, or none.
+    pub fn doubt_close(&mut self) {
+        self.is_close_doubted = true;
     }
 
     /// Whether the program has emptied the draft after a failure only to free its room. That is no save.
@@ -654,15 +815,23 @@ impl Handle {
             Changes::Flawed(kind, "a write or a sync has failed")
         } else if comm.rank == 0 && self.is_given_up() {
             Changes::Flawed(ErrorKind::Io, "a write has failed, and it was then left empty")
-        } else if is_unsynced {
+        } else if is_unsynced && self.guard.is_none() {
             Changes::Flawed(ErrorKind::Io, "it was still open at MPI_Finalize, and was not synced")
         } else if has_changed {
             Changes::Synced
         } else {
             Changes::None
         };
-        let member = Member { number: self.number, writes: self.writes };
-        let leave = || closing::leave(&self.place, self.job, self.draft, member, ending, changes);
+        let member = Member {
+            number: self.number,
+            group: self.group,
+            writes: self.writes,
+            is_whole_job: self.is_whole_job,
+        };
+        let leave = || match self.guard {
+            Some(guard) => guard.end(&self.place, ending, changes),
+            None => closing::leave(&self.place, self.job, self.draft, member, ending, changes),
+        };
         let mut ended = Ended::default();
         let left = comm.lead(|| -> Result<u64> {
             ended = leave()?;
@@ -670,7 +839,7 @@ impl Handle {
         });
         ENDS.fetch_add(1, Ordering::Relaxed);
         if let Ok(1) = left {
-            replaced::remember(comm, &self.place, self.draft);
+            replaced::remember(comm, &self.place, self.draft, self.is_whole_job);
         }
         if let Err(error) = left {
             // The fault may have kept the leader from the record, and any rank may lead the next open.
@@ -682,6 +851,12 @@ impl Handle {
             // No rank may tell others that this close is over before they can see that it has failed.
             comm.barrier();
             return Err(error);
+        }
+        if self.is_close_doubted && has_changed {
+            let saved = self.place.version().ok().flatten();
+            let was_renamed = comm.any(ended.has_committed);
+            let Self { place, job, draft, .. } = self;
+            ended.regret = saved.map(|saved| Regret { place, job, draft, saved, was_renamed });
         }
         Ok(ended)
     }

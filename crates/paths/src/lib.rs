@@ -9,7 +9,8 @@
 //! - A [`Handle`] is told of each access, sync and close. Before the first change to a file that is
 //!   not emptied it has to `copy` the file, so that the previous version stays whole.
 //! - A file that must keep its inode is its own draft. It is written in place, beside a copy of its
-//!   `previous` version. The first open decides, so a file is renamed or written in place, never both.
+//!   `previous` version. So is one that a close has committed while other handles can write.
+//! - A file that can have no draft is left to MPI, and its `guard` keeps such a copy.
 //! - The version that a close has `replaced` stays for a while. A rank whose descriptor it has `outdated` is refused.
 //! - `rivals` decides between jobs, and deals with what dead ones have left.
 //!
@@ -24,19 +25,25 @@ mod copy;
 mod debts;
 mod departures;
 mod descriptors;
+mod earlier;
 mod entry;
 mod error;
 mod exits;
 mod flush;
+mod full_disk;
+mod guard;
 mod handle;
+mod offspring;
 mod opening;
 mod outdated;
+mod pattern;
 mod pattern_list;
 mod permissions;
 mod place;
 mod previous;
 mod reading;
 mod record;
+mod regret;
 mod replaced;
 mod rights;
 mod rivals;
@@ -47,6 +54,7 @@ mod survey;
 #[cfg(test)]
 mod tests;
 mod undo;
+mod wildcards;
 mod writers;
 
 pub use self::beginning::{Clobber, Request};
@@ -54,12 +62,13 @@ pub use self::closing::{Ended, Ending, delete};
 pub use self::debts::Span;
 pub use self::error::{Error, ErrorKind, Result};
 pub use self::exits::{exit_with_success, finalize};
+pub use self::full_disk::free_room_for_write;
+pub use self::guard::name_launch_by;
 pub use self::handle::{Alarm, Handle};
 pub use self::opening::{MpiFile, Opened, draft_path, is_open_in, open};
 pub use self::place::Place;
 pub use self::previous::check_no_other_copy;
 pub use self::reading::name_readers;
-pub use self::record::Access;
-pub use self::replaced::free_room_for_write;
+pub use self::regret::Regret;
 pub use self::rivals::leftovers;
 pub use self::routes::{Route, Routes};

@@ -2,16 +2,19 @@
 
 use std::ffi::OsStr;
 use std::path::PathBuf;
+use std::sync::LazyLock;
 use std::{io, thread};
 
 use sheaf_core::comm::Comm;
 use sheaf_core::timeouts;
 
 use crate::beginning::{Clobber, Request, begin, find_obstacle};
-use crate::closing::{Ending, discard, follow_unlink};
+use crate::closing::{Changes, Ending, discard, follow_unlink};
 use crate::departures::{self, Departure};
+use crate::descriptors::Descriptor;
 use crate::entry::Version;
 use crate::error::{Error, ErrorKind, Result, insist, may_pass};
+use crate::guard::Guard;
 use crate::handle::{Found, Handle};
 use crate::place::{Note, Place, random};
 use crate::previous::check_no_other_copy;
@@ -19,9 +22,12 @@ use crate::reading::{ReaderNote, Witness};
 use crate::record::{Draft, Locked, Member, Record, Stage};
 use crate::rivals::{self, conflict};
 use crate::survey::Survey;
-use crate::{outdated, replaced, writers};
+use crate::{earlier, outdated, replaced, writers};
 
 const OUT_OF_REACH: &str = "some ranks do not find its draft. They should all give the same path";
+
+/// Tells this process from the job's others.
+static PROCESS: LazyLock<u64> = LazyLock::new(random);
 
 /// MPI's own open and close of the file. Both are collective.
 pub trait MpiFile {
@@ -159,11 +165,12 @@ fn open_once(
     let mut plan = None;
     let mut readers_lock = None;
     let [id, stage, is_new, has_created, is_made, copies_at_once, keeps_inode, is_fault] = comm
-        .lead(|| {
+        .lead(|| -> Result<_> {
             // An open by all of several ranks is a save of its own, whatever handle the job has leaked.
             let may_be_a_part = request.writes && !(request.is_whole_job && comm.size > 1);
             let decision = decide(place, request, may_be_a_part, survey, setbacks)?;
             opened.leftovers = rivals::leftovers(place, request.job);
+            opened.notice = earlier::notice(place, request.job);
             let Plan { draft, is_new, .. } = match decision {
                 Decision::Use(decided) => plan.insert(*decided),
                 Decision::TryAgain => return Ok([0, 0, 0, 0, 0, 0, 0, 1]),
@@ -173,7 +180,7 @@ fn open_once(
                 }
                 Decision::LeaveToMpi(obstacle) => {
                     opened.obstacle = obstacle;
-                    return carry_out(request.clobber, place).map(|()| [0; 8]);
+                    return Ok([0; 8]);
                 }
             };
             opened.leftovers.retain(|path| *path != place.draft(draft.id).path());
@@ -219,7 +226,7 @@ fn open_once(
         let is_in_reach = !comm.any(is_missing);
         let path = (!keeps_inode).then(|| place.draft_for_mpi(id));
         let is_open = is_in_reach && !comm.any(!mpi.open(path.as_deref(), true));
-        let member = Member { number: comm.broadcast(random()), writes: request.writes };
+        let member = new_member(comm, request);
         let mut may_have_lost = false;
         let entered = comm.lead(|| {
             let plan = plan.take().expect("the leader has a plan");
@@ -229,10 +236,12 @@ fn open_once(
             Ok(()) if is_open => {
                 let mut handle = Handle::new(place, request, id, member, stage, found);
                 if has_created > 0 {
-                    handle.note_change();
+                    handle.note_creation();
                 }
                 let is_emptied = request.clobber == Clobber::Truncate;
-                if stage == Stage::InPlace
+                let is_shared_in_place =
+                    stage == Stage::InPlace || (stage == Stage::Uncopied && is_new == 0);
+                if is_shared_in_place
                     && let Err(error) =
                         comm.lead(|| if is_emptied { handle.prepare_undo() } else { Ok(()) })
                 {
@@ -252,7 +261,7 @@ fn open_once(
                         };
                     }
                     opened.obstacle = handle.obstacle.take();
-                    opened.notice = handle.notice.take();
+                    opened.notice = handle.notice.take().or(opened.notice);
                 }
                 return Ok(Some(Opened { is_open, handle: Some(handle), ..opened }));
             }
@@ -281,12 +290,59 @@ fn open_once(
         let why = entered.err().and_then(|error| error.message);
         let otherwise = if is_in_reach { "MPI cannot open a draft of it" } else { OUT_OF_REACH };
         opened.obstacle = Some(why.unwrap_or_else(|| otherwise.into()));
-        comm.lead(|| carry_out(request.clobber, place))?;
+    }
+    if request.writes {
+        return leave_to_mpi(comm, place, request, opened, mpi).map(Some);
     }
     open_file_itself(comm, place, request, opened, readers_lock, mpi)
 }
 
-/// The end of [`open_once`] for a reader, or for a writer that is left to MPI.
+fn new_member(comm: Comm, request: Request) -> Member {
+    Member {
+        number: comm.broadcast(random()),
+        group: comm.broadcast(*PROCESS).wrapping_add(comm.size as u64),
+        writes: request.writes,
+        is_whole_job: request.is_whole_job,
+    }
+}
+
+/// The end of [`open_once`] for a writer that gets no draft.
+fn leave_to_mpi(
+    comm: Comm,
+    place: &Place,
+    request: Request,
+    mut opened: Opened,
+    mpi: &mut dyn MpiFile,
+) -> Result<Opened> {
+    // Without an obstacle, MPI is going to refuse the open.
+    let guard = match comm.any(comm.rank == 0 && opened.obstacle.is_some()) && !request.deletes {
+        true => Guard::begin(comm, place, request.job, new_member(comm, request))?,
+        false => None,
+    };
+    let is_in_reach = guard.is_none_or(|guard| guard.is_in_reach(comm, place));
+    let removed = comm.lead(|| -> Result<()> {
+        // The library has been kept from this, for a draft that it does not get after all.
+        if request.clobber == Clobber::Remove {
+            guard.iter().try_for_each(|guard| guard.announce(place))?;
+            place.file().remove()?;
+        }
+        Ok(())
+    });
+    opened.is_open = removed.is_ok() && !comm.any(!mpi.open(None, false));
+    // If MPI cannot open the file either, its own error says more.
+    opened.obstacle.take_if(|_| !opened.is_open || comm.rank != 0);
+    if let Some(guard) = guard {
+        let found = Found::at(place, Stage::InPlace, true);
+        if opened.is_open && is_in_reach && !comm.any(!found.is_identified()) {
+            opened.handle = Some(Handle::guarded(place, request, guard, found));
+        } else {
+            comm.lead(|| guard.end(place, Ending::Commit, Changes::None).map(drop)).ok();
+        }
+    }
+    removed.map(|()| opened)
+}
+
+/// The end of [`open_once`] for a reader.
 fn open_file_itself(
     comm: Comm,
     place: &Place,
@@ -295,16 +351,17 @@ fn open_file_itself(
     readers_lock: Option<Locked>,
     mpi: &mut dyn MpiFile,
 ) -> Result<Option<Opened>> {
-    let witness = (!request.writes).then(|| Witness::before_open(comm, place));
+    let witness = Witness::before_open(comm, place);
     // MPI would delete the file when a reader closes it to try again, and would leave any draft of
     // it to bring it back.
-    let deletes = !request.writes && request.deletes;
+    let deletes = request.deletes;
     opened.is_open = !comm.any(!mpi.open(None, deletes));
-    // If MPI cannot open the file either, its own error says more.
-    opened.obstacle.take_if(|_| !opened.is_open || comm.rank != 0);
-    let Some(witness) = witness.filter(|_| opened.is_open) else { return Ok(Some(opened)) };
+    if !opened.is_open {
+        return Ok(Some(opened));
+    }
 
-    let needs_note = !request.is_whole_job || comm.any(witness.new_descriptors(place).is_empty());
+    let of_mpi = witness.new_descriptors(place);
+    let needs_note = !request.is_whole_job || comm.any(of_mpi.is_empty());
     let mut note = None;
     if needs_note {
         let mut make = || ReaderNote::new(place, request.job).map(|made| note = made);
@@ -314,18 +371,12 @@ fn open_file_itself(
         mpi.close();
         return Ok(None);
     }
-    if deletes || needs_note {
-        opened.handle = Some(Handle::without_draft(place, request, comm.broadcast(random()), note));
+    if deletes || needs_note || request.is_opened_again {
+        let mut handle = Handle::without_draft(place, request, comm.broadcast(random()), note);
+        handle.being_read = of_mpi.first().and_then(Descriptor::number);
+        opened.handle = Some(handle);
     }
     Ok(Some(opened))
-}
-
-/// Does what the library was kept from doing, since the file is not protected after all.
-fn carry_out(clobber: Clobber, place: &Place) -> Result<()> {
-    if clobber == Clobber::Remove {
-        place.file().remove()?;
-    }
-    Ok(())
 }
 
 fn decide(

@@ -27,7 +27,7 @@ use crate::record::Locked;
 const MOST_NOTES: usize = 16;
 const ANY_INODE: u64 = 0;
 
-const ADVICE: &str = "Close that descriptor before the job opens the file for writing, \
+pub const ADVICE: &str = "Close that descriptor before the job opens the file for writing, \
                       or have its rank take part in that open";
 
 /// The files of which this process has made notes, each with the job.

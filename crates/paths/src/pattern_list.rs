@@ -5,21 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use glob::Pattern;
 use sheaf_net::os::variables::bare;
 
 /// The most items that are rejoined. Each reading of a path costs every rank some lookups.
 const MOST_REJOINED: usize = 16;
-
-/// What a shell's globs may have, and how [`Pattern`] spells the same.
-const SHELL_FORMS: [(&str, &str); 6] = [
-    ("[^", "[!"),
-    ("[:digit:]", "0-9"),
-    ("[:lower:]", "a-z"),
-    ("[:upper:]", "A-Z"),
-    ("[:alpha:]", "a-zA-Z"),
-    ("[:alnum:]", "a-zA-Z0-9"),
-];
 
 /// Every pattern that `list` may mean.
 pub fn readings(list: &str) -> BTreeSet<String> {
@@ -28,8 +17,8 @@ pub fn readings(list: &str) -> BTreeSet<String> {
         for part in between_commas(&item).into_iter().chain([&*item]) {
             // A name may really end in a space, or have braces.
             patterns.insert(part.to_owned());
-            patterns.insert(as_glob(bare(part)));
-            patterns.extend(without_braces(bare(part)).iter().map(|choice| as_glob(choice)));
+            patterns.insert(bare(part).to_owned());
+            patterns.extend(without_braces(bare(part)));
         }
     }
     // As a path, this would be the whole working directory.
@@ -54,29 +43,17 @@ fn between_commas(item: &str) -> Vec<&str> {
 
 /// The words that a shell makes of `a.{nc,rst}`.
 fn without_braces(pattern: &str) -> Vec<String> {
-    let mut letters = outermost(pattern);
-    let mut find = |wanted| letters.find(|(_, letter)| *letter == wanted).map(|(at, _)| at);
-    let Some((open, close)) = find('{').zip(find('}')) else { return vec![pattern.to_owned()] };
-    let with = |choice| format!("{}{choice}{}", &pattern[..open], &pattern[close + 1..]);
-    let choices = between_commas(&pattern[open + 1..close]);
-    // As in a shell, braces without a comma are part of the name.
-    if choices.len() == 1 {
+    let list_at = |open: usize| {
+        let (length, _) = outermost(&pattern[open..]).nth(1).filter(|(_, end)| *end == '}')?;
+        let choices = between_commas(&pattern[open + 1..open + length]);
+        // As in a shell, braces without a comma are no list.
+        (choices.len() > 1).then(|| (&pattern[..open], choices, &pattern[open + length + 1..]))
+    };
+    let mut opens = unescaped(pattern).filter(|(_, letter)| *letter == '{');
+    let Some((before, choices, after)) = opens.find_map(|(at, _)| list_at(at)) else {
         return vec![pattern.to_owned()];
-    }
-    choices.into_iter().flat_map(|choice| without_braces(&with(choice))).collect()
-}
-
-/// A shell's `pattern`, as [`Pattern`] spells it.
-fn as_glob(pattern: &str) -> String {
-    let mut glob = String::new();
-    let mut letters = pattern.chars();
-    while let Some(letter) = letters.next() {
-        match letter {
-            '\\' => glob += &Pattern::escape(&letters.next().unwrap_or(letter).to_string()),
-            _ => glob.push(letter),
-        }
-    }
-    SHELL_FORMS.iter().fold(glob, |glob, (theirs, ours)| glob.replace(theirs, ours))
+    };
+    choices.iter().flat_map(|choice| without_braces(&format!("{before}{choice}{after}"))).collect()
 }
 
 /// The letters of `text` that follow no backslash, each with its position.
@@ -113,9 +90,10 @@ fn split_at(text: &str, separators: impl Iterator<Item = usize>) -> Vec<&str> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::pattern::Pattern;
 
     fn matches(list: &str, name: &str) -> bool {
-        readings(list).iter().flat_map(|glob| Pattern::new(glob)).any(|glob| glob.matches(name))
+        readings(list).iter().any(|glob| glob == name || Pattern::new(glob).matches(name))
     }
 
     #[test]
@@ -130,6 +108,7 @@ mod tests {
             "\"a:rst_*\"",
             "'a':'rst_*'",
             "{out,r{e,s}t}_*",
+            "rst_{00..18..6}:{00,30}:00",
             "rst_[^1][[:digit:]]:00:00",
         ] {
             assert!(matches(list, "rst_06:00:00"), "{list:?}");

@@ -4,7 +4,9 @@
 //! | --- | --- |
 //! | `NAME.DRAFT` | the draft, which MPI has open |
 //! | `NAME.JOB.previous` | a copy of the [previous](crate::previous) version, while the file is written in place |
+//! | `NAME.JOB.earlier` | an [earlier](crate::earlier) such copy. Its notes are `.NAME/JOB.earlier` and `.late` |
 //! | `NAME.DRAFT.replaced` | the version that a close has [replaced](crate::replaced) |
+//! | `NAME.DRAFT.written` | the same, once it has been found changed. Only the user removes it |
 //! | `.NAME/DRAFT.blank` | a symbolic link: the draft's *note*, while the draft has no bytes of its own |
 //! | `.NAME/DRAFT.TAG.unsynced`, then `.synced` | the note, once it has |
 //! | `.NAME/DRAFT.TAG.spent` | the note, once the draft has become the file, or a blank one has lost to a rival |
@@ -70,9 +72,11 @@ pub(crate) enum Note {
     Record,
     Lock,
     NewRecord,
+    Earlier,
+    Late,
 }
 
-const SUFFIXES: [(Note, &str); 16] = [
+const SUFFIXES: [(Note, &str); 18] = [
     (Note::Blank, "blank"),
     (Note::Unsynced, "unsynced"),
     (Note::Synced, "synced"),
@@ -89,6 +93,8 @@ const SUFFIXES: [(Note, &str); 16] = [
     (Note::Record, "record"),
     (Note::Lock, "lock"),
     (Note::NewRecord, "new"),
+    (Note::Earlier, "earlier"),
+    (Note::Late, "late"),
 ];
 
 /// A name that a listing of the hidden directory has shown.
@@ -204,8 +210,16 @@ impl Place {
         self.old_version(job, ".previous")
     }
 
+    pub(crate) fn earlier(&self, job: u64) -> Entry {
+        self.old_version(job, ".earlier")
+    }
+
     pub(crate) fn replaced(&self, draft: u64) -> Entry {
         self.old_version(draft, REPLACED)
+    }
+
+    pub(crate) fn written(&self, draft: u64) -> Entry {
+        self.old_version(draft, ".written")
     }
 
     /// The files of this directory that have a replaced version.

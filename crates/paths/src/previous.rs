@@ -5,13 +5,16 @@
 //! - A job has one copy of a file. After a failed close, its next open keeps that one.
 //! - While the copy is there, no other job opens the file, changes it or replaces it.
 //! - Only its job and its user remove it.
+//! - If there is nothing to copy, or no room, an empty *mark* takes its place, so that a restart is still told.
 
 use std::io;
 
-use crate::error::{ErrorKind, Result, insist, is_unusable_place, undone};
+use crate::entry::{Entry, Version};
+use crate::error::{ErrorKind, Result, if_present, insist, is_unusable_place, undone};
 use crate::permissions::could_have_written;
 use crate::place::{Note, Place};
-use crate::{outdated, replaced};
+use crate::rivals::conflict;
+use crate::{earlier, guard, outdated, replaced};
 
 /// Fails if any job but this `job` has a copy. The file may then be torn.
 ///
@@ -23,7 +26,7 @@ pub fn check_no_other_copy(place: &Place, job: u64) -> Result<()> {
         listed => listed?,
     };
     for (other, note) in notes {
-        if note != Note::InPlace || other == job {
+        if note != Note::InPlace || other == guard::owner(job) {
             continue;
         }
         let copy = place.previous(other);
@@ -41,12 +44,48 @@ pub fn check_no_other_copy(place: &Place, job: u64) -> Result<()> {
 
 /// What the user can do with the `job`'s copy. `mv` would cost the file its links and its owner.
 pub fn advice(place: &Place, job: u64) -> String {
-    let quoted = |path: String| format!("'{}'", path.replace('\'', r"'\''"));
-    let copy = quoted(place.previous(job).path().display().to_string());
-    let file = quoted(place.to_string());
+    let (copy, earlier) = (place.previous(job), place.earlier(job));
+    if !earlier.is_file() {
+        return way_back(place, &copy, &quoted(&copy));
+    }
+    if !matches!(earlier::preferred(place, job), Ok(None)) {
+        let both = format!("{} {}", quoted(&copy), quoted(&earlier));
+        return format!(
+            "{} is from before that save, and {} from before one rank's late part of it. So {}",
+            quoted(&earlier),
+            quoted(&copy),
+            way_back(place, &earlier, &both)
+        );
+    }
+    format!(
+        "if a rank that had it open had yet to write its part, only {} is whole. Otherwise, {}",
+        quoted(&earlier),
+        way_back(place, &copy, &quoted(&copy))
+    )
+}
+
+fn quoted(entry: &Entry) -> String {
+    format!("'{}'", entry.path().display().to_string().replace('\'', r"'\''"))
+}
+
+/// How to go back to the version at `source`, and to remove the `copy`.
+fn way_back(place: &Place, source: &Entry, copy: &str) -> String {
+    let file = quoted(&place.file());
+    let found = source.version().ok().flatten();
+    if found.is_some_and(|found| found.size == 0) {
+        return format!(
+            "there is no copy of an earlier version. To keep the file as it is, remove {copy}. \
+             To do without the file, run: rm -f {file} {copy}"
+        );
+    }
+    // The job has died just before its rename, and `cp` would refuse two names of one file.
+    if found.is_some_and(|found| place.holds(found.inode).unwrap_or(false)) {
+        return format!("the file is still its previous version, so run: rm {copy}");
+    }
     format!(
         "to keep the file as it is, remove the copy of its previous version. \
-         To move that copy back, run: cp {copy} {file} && rm {copy}"
+         To move that copy back, run: cp {} {file} && rm {copy}",
+        quoted(source)
     )
 }
 
@@ -55,15 +94,67 @@ pub fn exists(place: &Place, job: u64) -> io::Result<bool> {
     Ok(place.previous(job).status()?.is_some())
 }
 
+/// Makes what stands in for a copy, at `entry`.
+pub fn make_mark(entry: &Entry) -> io::Result<()> {
+    insist(|| entry.remove().and_then(|()| entry.create(0o600))).map(drop)
+}
+
+/// Makes the synced file at `source` the `job`'s copy, unless `confirm` fails once rivals can see that.
+pub fn give_name(
+    place: &Place,
+    job: u64,
+    source: &Entry,
+    confirm: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    // If another job is changing the file, this copy is torn, and must never be offered to the user.
+    check_no_other_copy(place, job)?;
+    let inode = source.version()?.ok_or_else(conflict)?.inode;
+    let named = place.previous(job);
+    let publish = || -> Result<()> {
+        // A loss of power must leave no changed file without its copy, or no copy without its note.
+        place.make_note(job, Note::InPlace)?;
+        place.hidden_dir().sync_dir()?;
+        insist(|| if_present(source.rename_to(&named)))?;
+        if !named.leads_to(inode)? {
+            return Err(conflict());
+        }
+        confirm()?;
+        place.incomplete_dir().sync_dir()?;
+        place.dir.sync_dir()?;
+        if named.leads_to(inode)? { Ok(()) } else { Err(undone().into()) }
+    };
+    publish().inspect_err(|_| _ = remove(place, job))
+}
+
 /// Says that the file is whole again. The `job`'s copy becomes the version that `draft` has
-/// [replaced](crate::replaced).
-pub fn retire(place: &Place, job: u64, draft: u64) -> io::Result<()> {
-    let copy = place.previous(job);
-    // Otherwise the copy could pass for a version that the draft has replaced, and a descriptor has changed.
-    if outdated::forget_number_of(place, job, &copy).is_ok() {
-        // If this fails, as on a full disk, the copy must go all the same.
-        replaced::keep(place, draft, &copy).ok();
+/// [replaced](crate::replaced). If it is the `original` file, that was at this version when it lost its name.
+pub fn retire(place: &Place, job: u64, draft: u64, original: Option<Version>) -> io::Result<()> {
+    if place.note(job, Note::Earlier).status()?.is_none() {
+        return move_on(place, job, draft, original);
     }
+    let preferred = earlier::preferred(place, job)?;
+    if let Some(earlier) = &preferred {
+        insist(|| if_present(earlier.rename_to(&place.previous(job))))?;
+    }
+    earlier::remove(place, job)?;
+    move_on(place, job, draft, original.filter(|_| preferred.is_none()))
+}
+
+/// As [`retire`], but an [`earlier`] version stays.
+pub fn move_on(place: &Place, job: u64, draft: u64, original: Option<Version>) -> io::Result<()> {
+    let copy = place.previous(job);
+    let keep = || {
+        let Some(version) = original.or(copy.version()?.filter(|found| found.size > 0)) else {
+            return Ok(());
+        };
+        // Otherwise the copy could pass for a version that the draft has replaced, and a descriptor has changed.
+        if original.is_none() {
+            outdated::forget_number_of(place, job, &copy)?;
+        }
+        replaced::keep(place, draft, &copy, version)
+    };
+    // If this fails, as on a full disk, the copy must go all the same.
+    keep().ok();
     remove(place, job)
 }
 

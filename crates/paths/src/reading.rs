@@ -164,7 +164,7 @@ impl Witness {
         // A writer that has missed the note holds the lock until its draft is in the record.
         let is_locked = || insist(|| if_present(place.note(job, Note::Lock).read_link()));
         let has_writer = || matches!(is_locked(), Ok(Some(_))) || Record::may_exist(place, job);
-        let may_have_draft = comm.rank == 0 && !is_fenced && has_writer();
+        let may_have_draft = comm.rank == 0 && job != 0 && !is_fenced && has_writer();
 
         // The name alone does not show what was opened: a copy may have had it for a while. Each
         // rank compares only its own numbers, since some file systems give each node others.

@@ -17,6 +17,7 @@ use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::timeouts;
+use sheaf_fs::is_coherent;
 use sheaf_net::os::{block_signals, thread_builder};
 
 use crate::departures;
@@ -84,6 +85,8 @@ pub enum Reason {
     SecondLink,
     Rights,
     AlreadyOpen,
+    /// The draft has been committed, and handles that have changed nothing can still write.
+    IdleWriters,
 }
 
 impl Reason {
@@ -91,7 +94,7 @@ impl Reason {
         match self {
             Self::SecondLink => "it has a second hard link",
             Self::Rights => "this user cannot give its owner, group or rights to a new file",
-            Self::AlreadyOpen => "it was open already",
+            Self::AlreadyOpen | Self::IdleWriters => "it was open already",
         }
     }
 }
@@ -101,6 +104,10 @@ impl Reason {
 pub enum PreviousCopy {
     /// It was made for this draft.
     Own { inode: u64 },
+    /// It is the file that the draft has replaced while other handles could write. That was then at this version.
+    Original(Version),
+    /// There is only a [mark](crate::previous::make_mark).
+    Mark,
     /// An earlier close has failed and left it, so the file is not whole until it has been written again.
     Inherited,
 }
@@ -110,7 +117,10 @@ pub enum PreviousCopy {
 pub struct Member {
     /// Drawn at random, and the same on all those ranks.
     pub number: u64,
+    /// Stands for those ranks. Opens share it if they have the same leader and size.
+    pub group: u64,
     pub writes: bool,
+    pub is_whole_job: bool,
 }
 
 /// One version of the file that the job is writing.
@@ -134,6 +144,14 @@ pub struct Draft {
     pub writers: u32,
     /// The numbers of those opens.
     pub members: Vec<u64>,
+    /// Those that have begun to change it.
+    pub changers: Vec<u64>,
+    /// Those that have only some of the job's ranks, and may have a part to write. Each is a number and a group.
+    pub partial_writers: Vec<(u64, u64)>,
+    /// Those that have been passed over, for which an [earlier](crate::earlier) version stays.
+    pub idle_writers: Vec<(u64, u64)>,
+    /// The groups that have closed their parts of the save that is under way.
+    pub finished_groups: Vec<u64>,
     /// Whether a handle has ended, and has left its changes for another to commit.
     pub has_orphaned_changes: bool,
     /// Whether it must never be committed, because it lacks writes.
@@ -143,15 +161,47 @@ pub struct Draft {
 }
 
 impl Draft {
+    /// One of a file that is at this `base`. It has no inode and no handles yet.
+    pub fn new(base: Option<Version>) -> Self {
+        Self {
+            id: random().max(1),
+            inode: 0,
+            stage: Stage::Apart,
+            base,
+            keeps_inode: None,
+            copy: None,
+            may_outdate: false,
+            rights: None,
+            handles: 0,
+            writers: 0,
+            members: Vec::new(),
+            changers: Vec::new(),
+            finished_groups: Vec::new(),
+            partial_writers: Vec::new(),
+            idle_writers: Vec::new(),
+            has_orphaned_changes: false,
+            is_spoiled: false,
+            is_unprotected: false,
+        }
+    }
+
     pub fn add(&mut self, member: Member) {
         self.members.push(member.number);
         self.handles += 1;
         self.writers += u32::from(member.writes);
+        if member.writes && !member.is_whole_job {
+            self.partial_writers.push((member.number, member.group));
+        }
     }
 
     /// The `member` must be one of the draft's.
     pub fn remove(&mut self, member: Member) {
-        self.members.retain(|number| *number != member.number);
+        for list in [&mut self.members, &mut self.changers] {
+            list.retain(|number| *number != member.number);
+        }
+        for list in [&mut self.partial_writers, &mut self.idle_writers] {
+            list.retain(|(number, _)| *number != member.number);
+        }
         self.handles -= 1;
         self.writers -= u32::from(member.writes);
     }
@@ -165,6 +215,16 @@ impl Draft {
     /// The version whose descriptors its commit is going to leave [outdated](crate::outdated).
     pub fn outdates(&self) -> Option<Version> {
         self.base.filter(|_| self.may_outdate && self.stage.awaits_rename())
+    }
+
+    /// Whether it has replaced the file, and the user has not been told that it is written in place.
+    pub fn is_committed_without_notice(&self) -> bool {
+        self.stage == Stage::InPlace && self.keeps_inode.is_none() && !self.is_unprotected
+    }
+
+    /// Whether any of its writers may have changed it. Through a descriptor, one can do so unseen.
+    pub fn awaits_all_writers(&self) -> bool {
+        self.keeps_inode.is_some_and(|reason| reason != Reason::IdleWriters)
     }
 
     /// The name by which it is opened.
@@ -190,6 +250,10 @@ impl Record {
     }
 
     fn read_as_stored(place: &Place, job: u64) -> io::Result<Self> {
+        // A job without a name has no record, and anybody could make one under that number.
+        if job == 0 {
+            return Ok(Self::default());
+        }
         let bytes = match insist(|| if_present(read_own_record(place, job))) {
             // The job cannot have made a record in such a place.
             Err(error) if is_unusable_place(&error) => None,
@@ -273,7 +337,18 @@ pub struct Locked {
 
 impl Locked {
     pub fn take(place: &Place, job: u64) -> io::Result<Self> {
-        let mut wait = Wait::beside(place);
+        Self::take_after(Wait::beside(place), job)
+    }
+
+    /// As [`Self::take`], also where a node may go on seeing a lock that another has released.
+    pub fn take_past_caches(place: &Place, job: u64) -> io::Result<Self> {
+        let may_be_stale = !is_coherent(&place.dir.path()).unwrap_or(false);
+        Self::take_after(Wait { may_be_stale, ..Wait::beside(place) }, job)
+            .inspect_err(|_| place.remove_empty_dirs())
+    }
+
+    fn take_after(mut wait: Wait, job: u64) -> io::Result<Self> {
+        let place = wait.place;
         loop {
             match Self::try_take(place, job, &mut wait)? {
                 Some(locked) => return Ok(locked),
@@ -288,7 +363,9 @@ impl Locked {
         // Ranks that wait must only look: a try to change the directory holds up the lock's holder.
         if let Ok(holder) = lock.read_link() {
             wait.note_holder(holder);
-            return Ok(None);
+            if !wait.may_be_stale {
+                return Ok(None);
+            }
         }
         let token = PathBuf::from(format!("{:016x}", random()));
         let mut flushers = [None, None];
@@ -380,11 +457,19 @@ pub struct Wait<'a> {
     holder: PathBuf,
     /// The part of the wait that has been spent on that holder.
     held_for: Duration,
+    /// Whether only a try to make the lock shows that it is free.
+    may_be_stale: bool,
 }
 
 impl<'a> Wait<'a> {
     pub fn beside(place: &'a Place) -> Self {
-        Self { place, waited: Duration::ZERO, holder: PathBuf::new(), held_for: Duration::ZERO }
+        Self {
+            place,
+            waited: Duration::ZERO,
+            holder: PathBuf::new(),
+            held_for: Duration::ZERO,
+            may_be_stale: false,
+        }
     }
 
     /// The time limit is for one holder. A queue of thousands of ranks may take longer.

@@ -2,21 +2,24 @@
 //!
 //! A language may close a file whose save is unfinished, as Python does after an exception. So the old
 //! version stays, as `NAME.DRAFT.replaced`. It goes when the file is next opened for writing, when its
-//! [room](crate::room_watch) is needed, or when the job has finalized and [exited](crate::exits) with 0.
+//! [room](crate::full_disk) is needed, or when the job has finalized and [exited](crate::exits) with 0.
+//!
+//! But a descriptor from before may have written to it since, and those bytes are nowhere else. Such a
+//! version is left to the user.
 
 use std::collections::BTreeMap;
-use std::io;
-use std::path::PathBuf;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::Instant;
 
 use sheaf_core::comm::Comm;
-use sheaf_core::timeouts;
 
-use crate::entry::Entry;
+use crate::entry::{Entry, Version};
 use crate::error::{if_present, insist};
 use crate::place::{Note, Place};
-use crate::{room_watch, writers};
+use crate::{offspring, outdated, room_watch};
+
+const VERSION: &str = "version";
 
 /// This process's part in the close that has replaced a version.
 #[derive(Clone, Copy)]
@@ -24,6 +27,24 @@ pub struct Close {
     pub draft: u64,
     pub rank: u32,
     pub ranks: u32,
+    pub is_whole_job: bool,
+}
+
+/// What leads another process to a version.
+pub struct Pointer {
+    pub place: Place,
+    pub draft: u64,
+}
+
+impl Pointer {
+    pub fn text(file: &Path, draft: u64) -> PathBuf {
+        file.join(format!("{draft:016x}"))
+    }
+
+    pub fn parse(text: &Path) -> Option<Self> {
+        let draft = u64::from_str_radix(text.file_name()?.to_str()?, 16).ok()?;
+        Some(Self { place: Place::at(text.parent()?)?, draft })
+    }
 }
 
 /// By the file's path. A [`Place`] would keep a descriptor of each directory until the job ends.
@@ -43,20 +64,30 @@ pub fn take_closes() -> impl Iterator<Item = (Place, Close)> {
     taken.into_iter().filter_map(|(path, it)| Some((Place::at(&path)?, it)))
 }
 
-/// Keeps the file at `old` as the version that `draft` has replaced, if there is room.
-/// Otherwise the caller removes it.
-pub fn keep(place: &Place, draft: u64, old: &Entry) -> io::Result<()> {
-    if !room_watch::admit(place, draft, old) {
-        return Ok(());
-    }
+/// Keeps the file at `old` as the version that `draft` has replaced. It was at this `version` then.
+pub fn keep(place: &Place, draft: u64, old: &Entry, version: Version) -> io::Result<()> {
+    // The draft may have replaced a version before.
+    give_up(place, draft)?;
     // The note comes first. Without one, the next open would not find the file.
-    place.make_note(draft, Note::Replaced)?;
-    insist(|| if_present(old.rename_to(&place.replaced(draft)))).map(drop)
+    let note = place.note(draft, Note::Replaced);
+    insist(|| note.remove().and_then(|()| note.create_note(&text_of(version))))?;
+    insist(|| if_present(old.rename_to(&place.replaced(draft))))?;
+    room_watch::begin(place, draft);
+    Ok(())
+}
+
+/// What the note of a kept version says.
+fn text_of(version: Version) -> PathBuf {
+    Path::new(VERSION).join(format!("{:016x}", version.digest()))
 }
 
 /// Follows a close by the ranks of `comm` that has kept a version, on each of them.
-pub fn remember(comm: Comm, place: &Place, draft: u64) {
-    closes().insert(place.path.clone(), Close { draft, rank: comm.rank, ranks: comm.size });
+pub fn remember(comm: Comm, place: &Place, draft: u64, is_whole_job: bool) {
+    closes().insert(
+        place.path.clone(),
+        Close { draft, rank: comm.rank, ranks: comm.size, is_whole_job },
+    );
+    offspring::tell(&place.path, draft);
 }
 
 /// Comes before an open for writing, on each of its ranks.
@@ -69,23 +100,46 @@ pub fn remove_all(place: &Place) -> u64 {
     remove(place, |_| true).unwrap_or(0)
 }
 
-/// Removes the version that `draft` has replaced.
-pub fn remove_one(place: &Place, draft: u64) {
-    remove(place, |number| number == draft).ok();
+/// Removes the version that `draft` has replaced. Gives the room that it took.
+pub fn remove_one(place: &Place, draft: u64) -> u64 {
+    let freed = remove(place, |number| number == draft).unwrap_or(0);
     place.remove_empty_dirs();
+    freed
 }
 
 fn remove(place: &Place, is_wanted: impl Fn(u64) -> bool) -> io::Result<u64> {
     let mut freed = 0;
     for listed in place.list_notes()? {
         if listed.note == Note::Replaced && is_wanted(listed.number) {
-            let old = place.replaced(listed.number);
-            freed += old.status()?.filter(|old| old.links == 1).map_or(0, |old| old.room);
-            old.remove()?;
+            freed += give_up(place, listed.number)?;
             listed.entry.remove()?;
         }
     }
     Ok(freed)
+}
+
+/// Removes the version that `draft` has replaced, unless it has been written since. Gives the room that
+/// this frees. The caller then removes its notes.
+pub fn give_up(place: &Place, draft: u64) -> io::Result<u64> {
+    let old = place.replaced(draft);
+    let Some(found) = old.status()? else { return Ok(0) };
+    let noted = insist(|| if_present(place.note(draft, Note::Replaced).read_link()))?;
+    let is_written =
+        noted.is_some_and(|it| it.starts_with(VERSION) && it != text_of(found.version));
+    if !is_written || found.links > 1 {
+        return old.remove().map(|()| if found.links == 1 { found.room } else { 0 });
+    }
+    let kept = place.written(draft);
+    if insist(|| if_present(old.rename_to(&kept)))?.is_some() {
+        // No call of the program's may be under way, to which this could be left.
+        let notice = format!(
+            "sheaf: {place} lacks what a descriptor has written since a close replaced it. That is in {}. {}\n",
+            kept.path().display(),
+            outdated::ADVICE
+        );
+        io::stderr().write_all(notice.as_bytes()).ok();
+    }
+    Ok(0)
 }
 
 /// Removes the replaced versions of all the files in the directory of `place`, and those that this
@@ -100,33 +154,10 @@ pub fn free_room(place: &Place) -> u64 {
             closes().entry(other.path).or_insert(close);
         }
     }
-    remove_each(places)
-}
-
-fn remove_each(places: Vec<Place>) -> u64 {
     let mut freed = 0;
     for place in places {
         freed += remove_all(&place);
         place.remove_empty_dirs();
     }
     freed
-}
-
-/// Follows a write that has found no room. Removes every replaced version that this process can find,
-/// and says whether the write is worth another try.
-pub fn free_room_for_write() -> bool {
-    static FREED_AT: Mutex<Option<Instant>> = Mutex::new(None);
-    let mut freed_at = FREED_AT.lock().unwrap_or_else(PoisonError::into_inner);
-    let known: Vec<_> = take_closes().map(|(place, _)| place).collect();
-    // Even if another rank has been quicker.
-    let mut has_freed = !known.is_empty();
-    remove_each(known);
-    for place in writers::one_in_each_dir() {
-        has_freed |= free_room(&place) > 0;
-    }
-    if has_freed {
-        *freed_at = Some(Instant::now());
-    }
-    // Another rank's removal may still be under way, and Lustre frees the room only afterwards.
-    freed_at.is_some_and(|at| at.elapsed() < timeouts::PATH_ROOM_RETURN)
 }

@@ -20,6 +20,7 @@ use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::place::{Listed, Note, Place};
 use crate::previous::check_no_other_copy;
 use crate::record::{Record, Wait};
+use crate::{earlier, replaced};
 
 pub fn conflict() -> Error {
     ErrorKind::Conflict
@@ -120,8 +121,9 @@ impl Overtaken {
                 Note::Reader if listed.is_reader_of(inode) => {}
                 // These were removed before the rename. One that is there again is a later try's.
                 Note::Next => {}
+                Note::Earlier => _ = earlier::remove(place, number),
                 Note::Replaced => {
-                    _ = place.replaced(number).remove().and_then(|()| listed.entry.remove());
+                    _ = replaced::give_up(place, number).and_then(|_| listed.entry.remove());
                 }
                 _ => _ = listed.entry.remove(),
             }

@@ -1,9 +1,8 @@
-//! Giving up a [replaced](crate::replaced) version before anybody lacks its room.
+//! Giving up a [replaced](crate::replaced) version to a writer that Sheaf does not see.
 //!
-//! No file system takes a file's room back by itself, and Sheaf sees neither another program's write
-//! nor the C library's own. So a version is kept only while the disk has a *margin* free: as much
-//! again as the version takes, and [`SLACK`] more. The leader of its close looks then, and from a
-//! thread for as long as it lives.
+//! No file system takes a file's room back by itself, and a program outside the job cannot ask for it.
+//! So the leader of a close watches the disk from a thread, for as long as it lives. Little room shows no
+//! need. Only writes do that have used up all but a *margin* of what was free at the close.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,12 +15,14 @@ use sheaf_core::timeouts::{PATH_ROOM_LOOK, PATH_ROOM_LOOK_AT_MOST};
 use sheaf_net::ensure_room;
 use sheaf_net::os::{block_signals, stack_size, thread_builder};
 
-use crate::entry::Entry;
+use crate::error::insist;
 use crate::place::{Place, free_bytes};
 use crate::replaced;
 
 /// It takes a writer of 10 GB/s to use this up between the two closest looks.
-const SLACK: u64 = 1 << 30;
+const LARGEST_MARGIN: u64 = 1 << 30;
+/// On a tighter disk, the margin is one of so many parts of what was free.
+const PARTS: u64 = 8;
 
 #[derive(Clone, Copy)]
 struct Watched {
@@ -36,23 +37,19 @@ fn watched() -> MutexGuard<'static, BTreeMap<PathBuf, Watched>> {
     WATCHED.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// When to look again, or `None` if less than the `margin` is `free`. A roomier disk takes longer to fill.
-fn next_look(free: u64, margin: u64) -> Option<Instant> {
-    let margins = u32::try_from(free / margin).unwrap_or(u32::MAX);
-    let pause = PATH_ROOM_LOOK.saturating_mul(margins).min(PATH_ROOM_LOOK_AT_MOST);
-    (margins > 0).then(|| Instant::now() + pause)
+/// A roomier disk takes longer to fill.
+fn next_look(free: u64) -> Instant {
+    let margins = u32::try_from(free / LARGEST_MARGIN).unwrap_or(u32::MAX).max(1);
+    Instant::now() + PATH_ROOM_LOOK.saturating_mul(margins).min(PATH_ROOM_LOOK_AT_MOST)
 }
 
-/// Says whether there is room to keep `old`, which `draft` has replaced. If so, it is watched from now on.
-pub fn admit(place: &Place, draft: u64, old: &Entry) -> bool {
+/// Watches the room beside the version that `draft` has replaced.
+pub fn begin(place: &Place, draft: u64) {
     // A fault is no sign that the room is needed.
-    let taken = old.status().ok().flatten().map_or(0, |old| old.room);
-    let free = place.room().unwrap_or(u64::MAX);
-    let margin = taken + SLACK;
-    let Some(next_look) = next_look(free, margin) else { return false };
-    watched().insert(place.path.clone(), Watched { draft, margin, next_look });
+    let Ok(free) = insist(|| place.room()) else { return };
+    let margin = (free / PARTS).min(LARGEST_MARGIN);
+    watched().insert(place.path.clone(), Watched { draft, margin, next_look: next_look(free) });
     wake_watcher();
-    true
 }
 
 /// If no thread can be had, the next close tries again.
@@ -89,12 +86,12 @@ fn look_at_those_due() {
         version.next_look > now
     });
     for (file, version) in due {
-        match next_look(room_beside(&file).unwrap_or(u64::MAX), version.margin) {
+        let free = room_beside(&file).unwrap_or(u64::MAX);
+        if free < version.margin {
+            Place::at(&file).inspect(|it| _ = replaced::remove_one(it, version.draft));
+        } else {
             // A later close may have put its own version there meanwhile.
-            Some(next_look) => {
-                _ = watched().entry(file).or_insert(Watched { next_look, ..version })
-            }
-            None => _ = Place::at(&file).inspect(|it| replaced::remove_one(it, version.draft)),
+            watched().entry(file).or_insert(Watched { next_look: next_look(free), ..version });
         }
     }
 }

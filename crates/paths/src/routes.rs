@@ -5,20 +5,13 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
-use glob::{MatchOptions, Pattern};
 use sheaf_core::folder::{CHECKPOINTS_SUFFIX, flat_image, parse_object};
 use sheaf_net::os::variables::{self, environment};
 
 use crate::error::{ErrorKind, Result};
+use crate::pattern::Pattern;
 use crate::pattern_list::readings;
 use crate::place::Place;
-
-/// As in a shell, except that `*` also matches a leading dot.
-const GLOBBING: MatchOptions = MatchOptions {
-    case_sensitive: true,
-    require_literal_separator: true,
-    require_literal_leading_dot: false,
-};
 
 /// Where a path leads.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -34,13 +27,13 @@ pub enum Route {
 /// A process's settings.
 #[derive(Default)]
 pub struct Routes {
-    /// Of `SHEAF_FILES`.
+    /// Of `SHEAF_FILES`, each as text and as a glob.
     ///
     /// Matching files go to the store: on CephFS, IOR took 0.21 to 0.40 of plain MPI's time. It is
     /// off because such a file is no longer at its path, and E3SM-IO's F case took up to 4.13 times
     /// as long. Set it for a program that cannot pass the prefix `sheaf:`. See
     /// journal/mpiio-against-romio.md.
-    names: Vec<Pattern>,
+    names: Vec<(String, Pattern)>,
     /// Of `SHEAF_PATHS`. These are absolute.
     ///
     /// Matching files stay whole until a close succeeds. It is off because it needs room for two
@@ -62,8 +55,6 @@ impl Routes {
     }
 
     fn new(names: &str, paths: &str, store: Option<&Path>) -> Self {
-        let as_glob_and_text = |name: String| [Pattern::escape(&name), name];
-        let names = readings(names).into_iter().flat_map(as_glob_and_text);
         let mut patterns = Vec::new();
         for path in readings(paths) {
             patterns.extend(spellings(Path::new("."), Path::new(&path)));
@@ -72,7 +63,7 @@ impl Routes {
             }
         }
         Self {
-            names: names.flat_map(|name| Pattern::new(&name)).collect(),
+            names: readings(names).iter().map(|name| (name.clone(), Pattern::new(name))).collect(),
             paths: patterns,
             store: store.map(resolved),
         }
@@ -99,12 +90,13 @@ impl Routes {
 
     /// Whether `SHEAF_FILES` matches `name`, which is the last part of a path.
     pub fn is_stored_by_name(&self, name: &str) -> bool {
-        self.names.iter().any(|pattern| pattern.matches(name))
+        self.names.iter().any(|(text, glob)| text == name || glob.matches(name))
     }
 
     /// An item of `SHEAF_FILES` that has a slash, and so can match no last part of a path.
     pub fn futile_name(&self) -> Option<&str> {
-        let with_slash = self.names.iter().map(Pattern::as_str).filter(|name| name.contains('/'));
+        let with_slash =
+            self.names.iter().map(|(text, _)| &**text).filter(|name| name.contains('/'));
         with_slash.min_by_key(|name| name.len())
     }
 
@@ -151,7 +143,7 @@ impl Routes {
         let target = Place::of(path).map(|place| with_resolved_parent(&place.path));
         let matches = |path: &Path| {
             let text = path.to_string_lossy();
-            self.paths.iter().any(|pattern| pattern.matches_with(&text, GLOBBING))
+            self.paths.iter().any(|pattern| pattern.matches(&text))
         };
         let mut spellings = [written, Some(with_resolved_parent(given)), target].into_iter();
         spellings.any(|path| path.is_some_and(|path| path.ancestors().any(matches)))
@@ -161,19 +153,24 @@ impl Routes {
 /// The absolute patterns that one item of `SHEAF_PATHS` stands for: as a glob and as plain text,
 /// each with and without the symbolic links of its leading directories. A relative one starts at `base`.
 fn spellings(base: &Path, item: &Path) -> Vec<Pattern> {
-    let is_literal =
-        |part: &Component| !part.as_os_str().to_string_lossy().contains(['*', '?', '[']);
-    let leading: PathBuf = item.components().take_while(is_literal).collect();
-    let rest: PathBuf = item.components().skip_while(is_literal).collect();
-    let leading = base.join(leading);
-    let escaped = |path: &Path| PathBuf::from(Pattern::escape(&path.to_string_lossy()));
-
+    let mut leading = base.to_owned();
+    let mut globs = Vec::new();
+    for part in item.iter().map(OsStr::to_string_lossy) {
+        match Pattern::new(&part).as_literal() {
+            Some(name) if globs.is_empty() => leading.push(name),
+            // No path is compared with this in it.
+            Some("..") => _ = globs.pop(),
+            _ => globs.push(part),
+        }
+    }
     let mut patterns = Vec::new();
-    for start in [std::path::absolute(&leading).unwrap_or_default(), resolved(&leading)] {
-        for end in [rest.clone(), escaped(&rest)] {
+    for (leading, glob) in [(leading, globs.join("/")), (base.join(item), String::new())] {
+        for start in [std::path::absolute(&leading).unwrap_or_default(), resolved(&leading)] {
             // Collecting the components drops a trailing slash, which no ancestor of a path has.
-            let whole: PathBuf = escaped(&start).join(end).components().collect();
-            patterns.extend(Pattern::new(&whole.to_string_lossy()));
+            let start: PathBuf = start.components().collect();
+            let start = if glob.is_empty() { start } else { start.join("") };
+            let start = Pattern::literal(&start.to_string_lossy());
+            patterns.push(start.followed_by(Pattern::new(&glob)));
         }
     }
     patterns.dedup();
@@ -229,6 +226,8 @@ mod tests {
         assert!(covers("i?/s*", "in/sub/f"));
         assert!(!covers("*.nc", "in/f.nc"));
         assert!(covers("run[1]", "run[1]/f"));
+        assert!(covers(r"a\lias/*", "in/f"));
+        assert!(covers("r*/../in/*.nc", "in/f.nc"));
     }
 
     #[test]

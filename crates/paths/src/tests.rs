@@ -10,9 +10,10 @@ use std::process::Command;
 use std::{env, thread};
 
 use sheaf_core::comm::Comm;
+use sheaf_core::open_file::Edit;
 
 use crate::place::Note;
-use crate::{Access, Clobber, Ending, ErrorKind, Handle, MpiFile, Place, Request, Result, Span};
+use crate::{Clobber, Ending, ErrorKind, Handle, MpiFile, Place, Request, Result, Span};
 
 struct Descriptor {
     path: PathBuf,
@@ -65,6 +66,7 @@ fn request(job: u64, is_whole_job: bool) -> Request {
         is_exclusive: false,
         deletes: false,
         is_written_by_mpi: false,
+        is_opened_again: false,
         clobber: Clobber::Nothing,
     }
 }
@@ -86,7 +88,7 @@ impl Open {
     }
 
     fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.handle.before(None, Access::Write)?;
+        self.handle.before(None, Some(Edit::Write(bytes.len() as u64)))?;
         Ok(self.file.write_all_at(bytes, offset)?)
     }
 
@@ -222,7 +224,7 @@ fn emptying_a_draft_makes_up_for_earlier_failures_and_for_no_later_one() {
         let mut second = Open::new(&path, 1, false).unwrap();
         leaked.write(0, b"a").unwrap();
         leaked.handle.after(false, true);
-        second.handle.before(Some(Comm::ALONE), Access::Resize(0)).unwrap();
+        second.handle.before(Some(Comm::ALONE), Some(Edit::Resize(0))).unwrap();
         second.file.set_len(0).unwrap();
         second.handle.after_resize(Comm::ALONE, true);
         second.write(0, b"b").unwrap();
@@ -237,7 +239,7 @@ fn emptying_a_draft_makes_up_for_earlier_failures_and_for_no_later_one() {
 fn a_resize_that_mpi_refuses_commits_no_file_that_lacks_its_tail() {
     let (_dir, path) = file_with("before");
     let mut open = Open::new(&path, 1, true).unwrap();
-    open.handle.before(Some(Comm::ALONE), Access::Resize(2)).unwrap();
+    open.handle.before(Some(Comm::ALONE), Some(Edit::Resize(2))).unwrap();
     open.handle.after(true, false);
     assert!(open.end(Ending::Commit).is_err());
     assert_eq!(text(&path), "before");
@@ -418,7 +420,7 @@ fn a_crash_in_place_stops_other_jobs_until_the_copy_is_moved_back() {
 fn a_second_name_gets_the_new_size_and_the_new_holes() {
     let (_dir, path, twin) = linked_file_with(&"o".repeat(5 << 20));
     let mut open = Open::new(&path, 1, true).unwrap();
-    open.handle.before(Some(Comm::ALONE), Access::Resize(0)).unwrap();
+    open.handle.before(Some(Comm::ALONE), Some(Edit::Resize(0))).unwrap();
     open.file.set_len(0).unwrap();
     open.write(3 << 20, b"a").unwrap();
     open.end(Ending::Commit).unwrap();
@@ -538,7 +540,7 @@ fn clobbered(path: &Path) -> Open {
     let request = Request { clobber: Clobber::Truncate, ..request(1, true) };
     let mut mpi = Descriptor { path: path.into(), file: None };
     let mut handle = crate::open(Comm::ALONE, &place, request, &mut mpi).unwrap().handle.unwrap();
-    handle.before(Some(Comm::ALONE), Access::Resize(0)).unwrap();
+    handle.before(Some(Comm::ALONE), Some(Edit::Resize(0))).unwrap();
     let file = mpi.file.unwrap();
     file.set_len(0).unwrap();
     Open { file, handle }

@@ -15,6 +15,9 @@ struct Listed {
     place: Place,
     job: u64,
     draft: u64,
+    /// Whether it is left to MPI, so that no record of the job has it.
+    is_guarded: bool,
+    has_given_room: bool,
 }
 
 fn writers() -> MutexGuard<'static, BTreeMap<u64, Listed>> {
@@ -27,9 +30,12 @@ fn writers() -> MutexGuard<'static, BTreeMap<u64, Listed>> {
 pub struct Writer(u64);
 
 impl Writer {
-    pub fn list(place: &Place, job: u64, draft: u64) -> Self {
+    pub fn list(place: &Place, job: u64, draft: u64, is_guarded: bool) -> Self {
         let number = random();
-        writers().insert(number, Listed { place: place.clone(), job, draft });
+        writers().insert(
+            number,
+            Listed { place: place.clone(), job, draft, is_guarded, has_given_room: false },
+        );
         Self(number)
     }
 }
@@ -38,6 +44,23 @@ impl Drop for Writer {
     fn drop(&mut self) {
         writers().remove(&self.0);
     }
+}
+
+/// The files that this process is writing, each with the job.
+pub fn all() -> Vec<(Place, u64)> {
+    writers().values().map(|it| (it.place.clone(), it.job)).collect()
+}
+
+/// Those of them that are left to MPI, and are `wanted` for their copies' room. Each handle is given only once.
+pub fn take_guarded(wanted: impl Fn(&Place) -> bool) -> Vec<(Place, u64)> {
+    let mut writers = writers();
+    let found =
+        writers.values_mut().filter(|it| it.is_guarded && !it.has_given_room && wanted(&it.place));
+    let take = |it: &mut Listed| {
+        it.has_given_room = true;
+        (it.place.clone(), it.job)
+    };
+    found.map(take).collect()
 }
 
 /// A file from each directory in which this process is writing.
@@ -49,7 +72,9 @@ pub fn one_in_each_dir() -> Vec<Place> {
 
 /// Whether this process is writing a draft of the file that is no longer in the `job`'s record.
 pub fn has_lost(place: &Place, job: u64) -> io::Result<bool> {
-    let is_namesake = |(_, it): &(&u64, &Listed)| it.job == job && it.place.name() == place.name();
+    let is_namesake = |(_, it): &(&u64, &Listed)| {
+        !it.is_guarded && it.job == job && it.place.name() == place.name()
+    };
     let copy = |(number, it): (&u64, &Listed)| (*number, it.place.dir.clone(), it.draft);
     let namesakes: Vec<_> = writers().iter().filter(is_namesake).map(copy).collect();
     if namesakes.is_empty() {

@@ -32,7 +32,7 @@ impl Server {
             true => self.clone().confirm_looked_at(parts, Moment::default()).await,
             false => self.clone().confirm_from_disk(parts).await,
         };
-        Confirmation { address: self.address.clone(), refused }
+        Confirmation { identity: self.identity(), refused }
     }
 
     async fn confirm_from_disk(self: Arc<Self>, parts: Vec<Part>) -> PartErrors {

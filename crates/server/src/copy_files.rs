@@ -11,17 +11,18 @@
 //!   rewrites the whole catalog instead, so no sync is ever a retry.
 //! - A record counts only once it has been read back. A disk may take writes and give nothing back.
 //! - A damaged record looks just like one that a crash has torn. So a third file, the *mark*, says
-//!   how far the copy has been durable. It is written after each sync and is never synced itself: it
-//!   may be behind the copy, but is ahead of it only if the copy has lost something.
+//!   how far the copy has been durable. It is written after each sync, so it is ahead of the copy
+//!   only if that has lost something. It is synced before a change to any checkpoint is confirmed.
 
 use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
+use sheaf_catalog::CopyCheckpoints;
 use sheaf_core::catalog_log::{Changes, History, LogPosition};
 use sheaf_format::server::CopyRecord;
 
-use crate::disk::{Disk, damage, if_present};
+use crate::disk::{Disk, Stat, damage, if_present};
 
 const NAMES: [&str; 2] = ["catalog.0", "catalog.1"];
 /// It has one record, with the serial and the position of the copy's last, and no changes.
@@ -40,6 +41,10 @@ const MAX_RESERVE: u64 = 4 << 20;
 const MEASURE_EVERY: u64 = 4 << 20;
 /// A large catalog is written and read in steps of this many bytes, since the disk copies each.
 const STEP: usize = 4 << 20;
+/// The buffer in which a longer file was read is not kept. It would lie idle beside every later read of the catalog.
+const LARGE_FILE: u64 = 32 << 20;
+/// A copy whose records take at most this many bytes may stay in memory.
+const SMALL_COPY: usize = 1 << 20;
 
 /// What is known of the two files. Every method blocks.
 #[derive(Default)]
@@ -50,6 +55,9 @@ pub struct CopyFiles {
     serial: u64,
     /// Where the next record goes and where the file ends, if records may be appended.
     room: Option<Range<u64>>,
+    /// The copy that was found at the start, if it is small, until the first rewrite. Every start
+    /// rewrites the copy, and the stripes of a save would wait while it was read a second time.
+    found: Option<Changes>,
     /// Whether both files are known to have durable names.
     are_created: bool,
     /// Whether the copy that was found may be older than one that these files once had.
@@ -58,7 +66,13 @@ pub struct CopyFiles {
     reserve: u64,
     /// How many bytes the server had written or deleted when the reserve was last worked out.
     measured_at: u64,
+    /// How each file began when this server found or wrote it. That has the checksum of its first record.
+    headers: [Option<Header>; 2],
+    /// What each file was like when that was last known to hold, which saves reading it.
+    checked: [Option<Stat>; 2],
 }
+
+type Header = [u8; CopyRecord::HEADER];
 
 /// What one file holds.
 #[derive(Default)]
@@ -70,13 +84,12 @@ struct CopyFile {
 impl CopyFiles {
     /// Finds the newest copy, which is empty if there is none. The caller syncs the folder.
     pub fn open(disk: &dyn Disk) -> io::Result<(Self, Changes)> {
-        let (mut found, mut lacks_a_file) = (Vec::new(), false);
+        let mut lacks_a_file = false;
         for name in NAMES {
             let length = if_present(disk.stat(name))?.map(|stat| stat.length);
             // The gap is left, so that the next start sees it too.
             if matches!(length, None | Some(0)) && is_lost(disk, name)? {
                 lacks_a_file = true;
-                found.push(CopyFile::default());
                 continue;
             }
             if length.is_none() {
@@ -86,20 +99,21 @@ impl CopyFiles {
             grow(disk, name, capacity(disk, 0)).ok();
             // An earlier process may have been killed between writing a record and syncing it.
             disk.sync(name)?;
-            found.push(read(disk, name)?);
         }
-        let current = usize::from(found[1].serial > found[0].serial);
-        let CopyFile { serial, catalog } = found.swap_remove(current);
         let mark = read(disk, MARK)?;
+        let (current, CopyFile { serial, catalog }) = read_newest(disk, mark.serial)?;
         let is_behind_mark =
             (serial, catalog.history.index) < (mark.serial, mark.catalog.history.index);
         // A server must be able to start on a full disk, and then goes without a mark.
         make_room_for_mark(disk).ok();
+        let bytes: usize = catalog.records.values().flatten().map(Vec::len).sum();
         let files = Self {
             current,
+            found: (bytes <= SMALL_COPY).then(|| catalog.clone()),
             serial: serial.max(mark.serial),
             are_created: !lacks_a_file,
             has_lost_changes: lacks_a_file || is_behind_mark,
+            headers: NAMES.map(|name| header_of(disk, name)),
             ..Self::default()
         };
         Ok((files, catalog))
@@ -113,6 +127,39 @@ impl CopyFiles {
     /// The whole catalog, as the disk has it now.
     pub fn read(&self, disk: &dyn Disk) -> io::Result<Changes> {
         read_copy(disk, NAMES[self.current])
+    }
+
+    /// Says whether someone else has put a copy in either file. If so, gives what both have to `keep`,
+    /// the older first.
+    pub fn rescue_foreign(
+        &mut self,
+        disk: &dyn Disk,
+        keep: impl Fn(Changes) -> io::Result<()>,
+    ) -> io::Result<bool> {
+        let stats = NAMES.map(|name| disk.stat(name).ok());
+        if stats == self.checked {
+            return Ok(false);
+        }
+        let headers = NAMES.map(|name| header_of(disk, name));
+        let mut is_foreign = false;
+        for (name, (ours, found)) in NAMES.iter().zip(self.headers.iter().zip(&headers)) {
+            // Damage leaves no whole record. A backup from a first boot has one file that was never used.
+            let is_unused = *found == Some(Header::default());
+            let is_whole = || read_until(disk, name, |_| true).is_ok_and(|file| file.serial > 0);
+            is_foreign |= ours.is_some() && ours != found && (is_unused || is_whole());
+        }
+        if is_foreign {
+            let mut files = [read(disk, NAMES[0])?, read(disk, NAMES[1])?];
+            files.sort_by_key(|file| file.serial);
+            self.serial = self.serial.max(files[1].serial);
+            files
+                .into_iter()
+                .filter(|file| file.serial > 0)
+                .try_for_each(|file| keep(file.catalog))?;
+            (self.headers, self.room) = (headers, None);
+        }
+        self.checked = stats;
+        Ok(is_foreign)
     }
 
     /// Whether the reserve should be adjusted, now that `turnover` bytes of objects have been
@@ -145,7 +192,8 @@ impl CopyFiles {
     }
 
     fn read_at(&self, disk: &dyn Disk, position: LogPosition) -> io::Result<Changes> {
-        let catalog = read_until(disk, NAMES[self.current], Some(position))?.catalog;
+        let is_there = |file: &CopyFile| file.catalog.history.position() == position;
+        let catalog = read_until(disk, NAMES[self.current], is_there)?.catalog;
         let is_whole = catalog.history.position() == position;
         is_whole
             .then_some(catalog)
@@ -157,32 +205,45 @@ impl CopyFiles {
     /// # Errors
     /// `InvalidData` if the copy that they apply to can no longer be read from the disk.
     pub fn store(&mut self, disk: &dyn Disk, changes: Changes) -> io::Result<()> {
+        let concerns_checkpoints = CopyCheckpoints::may_change_by(&changes);
+        self.store_record(disk, changes)?;
+        if concerns_checkpoints {
+            // A server that has started on a full disk may have no mark.
+            if_present(disk.sync(MARK)).inspect_err(|_| self.room = None)?;
+        }
+        Ok(())
+    }
+
+    fn store_record(&mut self, disk: &dyn Disk, changes: Changes) -> io::Result<()> {
         let Some(since) = changes.since else { return self.rewrite(disk, changes) };
         let record = CopyRecord { serial: self.serial, changes };
         let framed = record.frame(disk.alignment());
         let end = |room: &Range<u64>| room.start + framed.len() as u64;
         if let Some(room) = self.room.take().filter(|room| end(room) <= room.end) {
             write(disk, NAMES[self.current], room.start, &framed)?;
+            self.checked[self.current] = disk.stat(NAMES[self.current]).ok();
             disk.sync(NAMES[self.current])?;
             read_back(disk, NAMES[self.current], room.start, &framed)?;
             self.room = Some(end(&room)..room.end);
             self.mark(disk, record.changes.history.position());
             return Ok(());
         }
-        let mut catalog = self.read_at(disk, since)?;
+        let found = self.found.take().filter(|found| found.history.position() == since);
+        let mut catalog = found.map_or_else(|| self.read_at(disk, since), Ok)?;
         catalog.extend(record.changes);
         self.rewrite(disk, catalog)
     }
 
     fn rewrite(&mut self, disk: &dyn Disk, catalog: Changes) -> io::Result<()> {
         let (other, are_created) = (1 - self.current, std::mem::take(&mut self.are_created));
-        (self.serial, self.room) = (self.serial + 1, None);
+        (self.serial, self.room, self.found) = (self.serial + 1, None, None);
         let position = catalog.history.position();
         let framed = CopyRecord { serial: self.serial, changes: catalog }.frame(disk.alignment());
         let is_new = if_present(disk.stat(NAMES[other]))?.is_none();
         if is_new {
             disk.create(NAMES[other])?;
         }
+        self.headers[other] = None;
         write(disk, NAMES[other], 0, &framed)?;
         let length = framed.len() as u64;
         let wanted = capacity(disk, length) + self.reserve;
@@ -191,6 +252,7 @@ impl CopyFiles {
         let end = grow(disk, NAMES[other], wanted).map_or(before, |()| wanted);
         disk.sync(NAMES[other])?;
         read_back(disk, NAMES[other], 0, &framed)?;
+        self.headers[other] = framed.first_chunk().copied();
         if is_new || !are_created {
             disk.sync_folder()?;
         }
@@ -209,6 +271,10 @@ impl CopyFiles {
             CopyRecord { serial: self.serial, changes: Changes { history, ..Changes::default() } };
         disk.write(MARK, 0, &record.frame(disk.alignment())).ok();
     }
+}
+
+fn header_of(disk: &dyn Disk, name: &str) -> Option<Header> {
+    disk.read(name, 0, CopyRecord::HEADER as u64).ok()?.first_chunk().copied()
 }
 
 /// The disk may be full by the time that there is something to mark.
@@ -300,34 +366,55 @@ pub fn read_copy(disk: &dyn Disk, name: &str) -> io::Result<Changes> {
 }
 
 fn read(disk: &dyn Disk, name: &str) -> io::Result<CopyFile> {
-    read_until(disk, name, None)
+    read_until(disk, name, |_| false)
 }
 
-/// Adds up a file's records, as far as they are whole and follow each other, or up to `last`.
-fn read_until(disk: &dyn Disk, name: &str, last: Option<LogPosition>) -> io::Result<CopyFile> {
+/// Which file has the newest copy, and what it holds. The mark's serial only says where to look first.
+fn read_newest(disk: &dyn Disk, marked_serial: u64) -> io::Result<(usize, CopyFile)> {
+    // The files take turns, unless a rewrite has failed.
+    let likely = (marked_serial % 2) as usize;
+    let mut files = <[CopyFile; 2]>::default();
+    files[likely] = read(disk, NAMES[likely])?;
+    // The first record shows that a file is older, and the changes after it are then of no use.
+    let is_older = |file: &CopyFile| file.serial < files[likely].serial;
+    files[1 - likely] = read_until(disk, NAMES[1 - likely], is_older)?;
+    let newest = usize::from(files[1].serial > files[0].serial);
+    Ok((newest, std::mem::take(&mut files[newest])))
+}
+
+/// Adds up a file's records, as far as they are whole and follow each other, or until that `is_enough`.
+fn read_until(
+    disk: &dyn Disk,
+    name: &str,
+    is_enough: impl Fn(&CopyFile) -> bool,
+) -> io::Result<CopyFile> {
     let length = if_present(disk.stat(name))?.map_or(0, |stat| stat.length);
     let unread = 0..length - length % disk.alignment();
-    match add_up(Records { disk, name, ahead: Bytes::new(), unread }, last) {
+    let file = add_up(Records { disk, name, ahead: Bytes::new(), unread }, is_enough);
+    if length > LARGE_FILE {
+        sheaf_net::release_buffers();
+    }
+    match file {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(CopyFile::default()),
         file => file,
     }
 }
 
-fn add_up(mut records: Records, last: Option<LogPosition>) -> io::Result<CopyFile> {
-    let Some(CopyRecord { serial, changes: mut catalog }) = records.read_next()? else {
+fn add_up(mut records: Records, is_enough: impl Fn(&CopyFile) -> bool) -> io::Result<CopyFile> {
+    let Some(CopyRecord { serial, changes: catalog }) = records.read_next()? else {
         return Ok(CopyFile::default());
     };
-    while let Some(record) = records.read_next()? {
-        let position = catalog.history.position();
-        if record.serial != serial
-            || record.changes.since != Some(position)
-            || last == Some(position)
-        {
+    let mut file = CopyFile { serial, catalog };
+    while !is_enough(&file)
+        && let Some(record) = records.read_next()?
+    {
+        let position = file.catalog.history.position();
+        if record.serial != serial || record.changes.since != Some(position) {
             break;
         }
-        catalog.extend(record.changes);
+        file.catalog.extend(record.changes);
     }
-    Ok(CopyFile { serial, catalog })
+    Ok(file)
 }
 
 /// Reads a file's records in turn. The file may be twice as large as the whole catalog.
@@ -373,7 +460,8 @@ mod tests {
 
     /// Change number `index`, which adds a record of so many `bytes`.
     fn change(index: u64, since: Option<LogPosition>, bytes: usize) -> Changes {
-        let history = History { generation: 1, index, nonces: [index].into() };
+        let history =
+            History { generation: 1, index, nonces: [index].into(), ..History::default() };
         let records = [(format!("files/{index}"), Some(vec![index as u8; bytes]))].into();
         Changes { since, history, records, ..Changes::default() }
     }
@@ -415,6 +503,29 @@ mod tests {
                 files.store(disk, Changes { since, ..next }).unwrap();
                 since = Some(position);
             }
+        }
+    }
+
+    #[test]
+    fn the_first_change_after_a_start_does_not_read_the_copy_again() {
+        let disk = MemoryDisk::default().mount();
+        store_five(&*disk);
+        let (mut files, mut expected) = CopyFiles::open(&*disk).unwrap();
+        // A second read would find nothing.
+        disk.shorten(NAMES[0], 0).unwrap();
+        let next = change(6, Some(expected.history.position()), 10);
+        files.store(&*disk, next.clone()).unwrap();
+        expected.extend(next);
+        assert!(files.read(&*disk).unwrap() == expected);
+    }
+
+    #[test]
+    fn the_newest_copy_is_read_whole_whatever_the_mark_says() {
+        let disk = MemoryDisk::default().mount();
+        store_five(&*disk);
+        for marked_serial in 0..4 {
+            let (newest, file) = read_newest(&*disk, marked_serial).unwrap();
+            assert_eq!((newest, file.serial, file.catalog.history.index), (0, 2, 5));
         }
     }
 

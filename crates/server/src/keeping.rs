@@ -31,6 +31,13 @@ pub enum Reason {
          a break to show that its folder is no backup"
     )]
     MayBeBackup,
+    #[error(
+        "this server has checkpoints that are no longer kept, and its folder is not from the last \
+         start that the catalog knows of"
+    )]
+    EarlierFolder,
+    #[error("files have been copied into this server's folder while it ran")]
+    PutBack,
     #[error("this server's copy of the catalog is damaged, and may have named other checkpoints")]
     CopyDamaged,
     #[error(
@@ -64,6 +71,9 @@ impl Server {
         }
         if is_overruled {
             return Ok(Some(Reason::Overruled));
+        }
+        if self.has_earlier_folder() {
+            return Ok(Some(Reason::EarlierFolder));
         }
         Ok((!self.was_only_away(theirs).await).then_some(Reason::MayBeBackup))
     }
@@ -107,13 +117,16 @@ impl Server {
         if let Some(answer) = self.copy.was_only_away.get() {
             return *answer;
         }
-        let Some(quorums) = theirs.policy.as_ref().map(Policy::quorums) else { return false };
+        let Some(policy) = &theirs.policy else { return false };
+        let quorums = policy.quorums();
         let is_quorum = |servers: &BTreeSet<_>| quorums.copies(servers) == Copies::Durable;
         let ours = self.copy.history.lock().clone();
         let mut unbroken = BTreeSet::new();
         let mut possible = quorums.servers();
         let note = |server, health: Health| {
-            match health.following_since.is_some_and(|since| ours.has_passed(since)) {
+            // A replaced host may have been paused while the real cluster was down.
+            let has_number = policy.boots.get(&server) == Some(&health.boot);
+            match has_number && health.following_since.is_some_and(|since| ours.has_passed(since)) {
                 true => unbroken.insert(server),
                 false => possible.remove(&server),
             };

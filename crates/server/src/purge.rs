@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use sheaf_catalog::CopyCheckpoints;
 use sheaf_core::ObjectId;
-use sheaf_core::message::server::{ListAside, MAX_BATCH, ServerError, SetAside};
+use sheaf_core::message::server::{ListAside, MAX_BATCH, ReleaseAside, ServerError, SetAside};
 use sheaf_net::DiskAccess;
 
 use crate::aside::{AsideFile, find_copies};
@@ -69,9 +69,14 @@ impl Server {
 
     pub(crate) async fn release_aside(
         self: Arc<Self>,
-        listed: Vec<String>,
+        ReleaseAside { copies: listed, position }: ReleaseAside,
     ) -> Result<(), ServerError> {
         self.require_working_disk()?;
+        // Not by the copy, which cannot follow the catalog while the disk is full.
+        if !self.copy.ledger.has_passed(position).await.map_err(|_| ServerError::OutOfTouch)? {
+            let why = "it follows another catalog than this cluster file names, or that has just restarted";
+            return Err(ServerError::Failed(why.into()));
+        }
         self.on_disk(move |server| {
             let _alone = server.copy.aside_files.write();
             let failed = |error| server.handle_other_error(&error);

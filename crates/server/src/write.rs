@@ -3,18 +3,20 @@
 //! A stripe is always written whole, from its start, so that its checksums are made in one pass.
 //! The same pass shows whether it was damaged on the way.
 //! A write that supplies less than that pays for reading the rest. The fence is checked once more
-//! just before the disk is touched, however long the write has queued.
+//! just before each stripe is written, however long the write has queued or an earlier call has hung.
 //!
 //! The process may be paused between that check and the disk. So the fence is also checked after
 //! the write, and an object that was fenced meanwhile is removed before the writer gets its answer.
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use sheaf_core::codec::checksum;
 use sheaf_core::message::server::{ServerError, Write};
-use sheaf_core::{Boot, ByteRange};
+use sheaf_core::{Boot, ByteRange, ObjectId};
 use sheaf_net::{Buffer, Incoming, Permit, Step};
 
 use crate::disk_queue::User;
@@ -39,6 +41,8 @@ struct Patch {
     bytes: Bytes,
     checksums: Checksums,
     old: Option<Checksums>,
+    /// The stripe as it is to be, while the fence lease is renewed. Reading it may take longer than any lease.
+    merged: Mutex<Option<Buffer>>,
     _lock: StripeLock,
 }
 
@@ -56,6 +60,8 @@ impl Patch {
 /// A write that has all that it needs but the disk.
 struct Ready {
     patches: Vec<Patch>,
+    /// How many of them have been written.
+    applied: AtomicUsize,
     _scratch: Option<Permit>,
     object: SharedObject,
 }
@@ -100,24 +106,28 @@ impl Server {
             // While the write queued, its epoch may have been fenced, or the fence lease lapsed.
             let mut admitted =
                 self.disk_queue.admit(User::Writer(write.object.attempt), bytes).await;
-            let ready = ready.clone();
-            let outcome = self.on_disk(move |server| {
+            let shared = ready.clone();
+            let has_used_disk = self.on_disk(move |server| {
                 let room = server.reserve.admit(&*server.disk, server.geometry.stripe);
-                let verdict = server.fences.verdict(ready.object.id)?;
-                let outcome = verdict.and(room).and_then(|_room| server.apply(&ready));
+                let Some(verdict) = server.fences.verdict(shared.object.id) else {
+                    return Ok(false);
+                };
+                let outcome = verdict.and(room).and_then(|_room| server.apply(&shared));
                 admitted.note_outcome(outcome.is_ok());
-                Some(outcome)
+                outcome.map(|()| true)
             });
-            match outcome.await {
-                Some(outcome) => break outcome?,
-                None => self.fences.admit(write.object).await?,
+            let has_used_disk = has_used_disk.await?;
+            let verdict = self.fences.admit(write.object).await;
+            if has_used_disk && verdict == Err(ServerError::Fenced) {
+                self.on_disk(move |server| server.discard_fenced(&ready.object)).await;
+                return verdict;
+            }
+            if verdict.is_err()
+                || has_used_disk && ready.applied.load(Relaxed) == ready.patches.len()
+            {
+                return verdict;
             }
         }
-        let verdict = self.fences.admit(write.object).await;
-        if verdict == Err(ServerError::Fenced) {
-            self.on_disk(move |server| server.discard_fenced(&ready.object)).await;
-        }
-        verdict
     }
 
     /// Drops an open object that has taken a write too late. This blocks.
@@ -144,7 +154,8 @@ impl Server {
             }
             let old = object.if_open(|open| open.trailer.stripes.get(&slot).cloned())?;
             let range = ByteRange::at(start, bytes.len() as u64);
-            let patch = Patch { slot, range, bytes, checksums, old, _lock: lock };
+            let patch =
+                Patch { slot, range, bytes, checksums, old, merged: Mutex::default(), _lock: lock };
             charge.bytes += if patch.is_partial() { 2 * self.geometry.stripe } else { range.len() };
             patches.push(patch);
         }
@@ -153,10 +164,11 @@ impl Server {
         if patches.iter().any(Patch::is_partial) {
             scratch = Some(self.scratch.reserve(2 * self.geometry.stripe as usize).await);
         }
-        Ok(Ready { patches, _scratch: scratch, object })
+        Ok(Ready { patches, applied: AtomicUsize::new(0), _scratch: scratch, object })
     }
 
-    fn apply(&self, Ready { patches, object, .. }: &Ready) -> Result<(), ServerError> {
+    /// Writes the patches that are left, for as long as the writer is known not to be fenced.
+    fn apply(&self, Ready { patches, applied, object, .. }: &Ready) -> Result<(), ServerError> {
         // The object may have been opened just after a failure dropped all the others.
         self.require_working_disk()?;
         object.if_open(|_| ())?;
@@ -164,9 +176,11 @@ impl Server {
         let create =
             || self.disk.create(&name).map_err(|error| self.handle_disk_error(object, &error));
         object.created.get_or_init(create).clone()?;
-        for patch in patches {
-            let checksums =
-                self.patch(&name, patch).map_err(|error| self.handle_disk_error(object, &error))?;
+        for patch in &patches[applied.load(Relaxed)..] {
+            let written = self.patch(object.id, &name, patch);
+            let written = written.map_err(|error| self.handle_disk_error(object, &error))?;
+            let Some(checksums) = written else { break };
+            applied.fetch_add(1, Relaxed);
             object.if_open(|open| {
                 open.trailer.stripes.insert(patch.slot, checksums);
                 open.trailer.taken += patch.range.len();
@@ -178,15 +192,22 @@ impl Server {
         Ok(())
     }
 
-    fn patch(&self, name: &str, patch: &Patch) -> io::Result<Checksums> {
-        let merged = patch.is_partial().then(|| self.merge(name, patch)).transpose()?;
+    /// Gives nothing, and writes nothing, if the writer of `id` may have been fenced by now.
+    fn patch(&self, id: ObjectId, name: &str, patch: &Patch) -> io::Result<Option<Checksums>> {
+        let merge = || patch.merged.lock().take().map_or_else(|| self.merge(name, patch), Ok);
+        let merged = patch.is_partial().then(merge).transpose()?;
         let stripe = merged.as_deref().unwrap_or(&patch.bytes);
         let checksums = match merged {
             Some(_) => Checksums::of(stripe, self.geometry),
             None => patch.checksums.clone(),
         };
+        // The disk may have hung as the file was made, as the stripe was read, or in the previous patch.
+        if self.fences.verdict(id) != Some(Ok(())) {
+            *patch.merged.lock() = merged;
+            return Ok(None);
+        }
         self.disk.write(name, self.geometry.offset(patch.slot), stripe)?;
-        Ok(checksums)
+        Ok(Some(checksums))
     }
 
     /// The stripe as the patch leaves it. Bytes that nobody has written are zero.

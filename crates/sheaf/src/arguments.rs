@@ -63,13 +63,42 @@ pub enum CallArguments<'a> {
     Draft(&'a Intent),
 }
 
+/// Fortran's numbers are signed, and C converts a signed one without a word.
+fn is_negative(number: Checkpoint) -> bool {
+    number.0.cast_signed() < 0
+}
+
+fn out_of_range(number: Checkpoint) -> SheafError {
+    Status::Invalid.because(format!(
+        "checkpoints are numbered from 1 to 2^63 - 1, and as a signed number this one is {}",
+        number.0.cast_signed()
+    ))
+}
+
 impl CallArguments<'_> {
+    /// The `error` of this call, as the caller is to see it.
+    ///
+    /// A load looks for a negative number, since a store may hold one. If there is none, the model
+    /// must not take its own mistake for a first run.
+    pub(crate) fn explain(self, error: SheafError) -> SheafError {
+        match self {
+            Self::Load { number: Some(number), .. } | Self::Find { number: Some(number), .. }
+                if error.status == Status::NotCommitted && is_negative(number) =>
+            {
+                out_of_range(number)
+            }
+            _ => error,
+        }
+    }
+
     pub(crate) fn check(self) -> Result<Intent, SheafError> {
         match self {
-            Self::Save { number: Checkpoint(0), .. }
-            | Self::SaveArrays { number: Checkpoint(0), .. }
-            | Self::ReplaceArrays { number: Checkpoint(0), .. } => {
-                Err(Status::Invalid.because("checkpoints are numbered from 1"))
+            Self::Save { number, .. }
+            | Self::SaveArrays { number, .. }
+            | Self::ReplaceArrays { number, .. }
+                if number == Checkpoint(0) || is_negative(number) =>
+            {
+                Err(out_of_range(number))
             }
             Self::Save { size, .. } if size > MAX_FILE_SIZE => {
                 Err(Status::Invalid.because(format!("a file of {size} bytes is larger than 2^60")))
@@ -117,12 +146,14 @@ mod tests {
 
     #[test]
     fn a_save_needs_a_name_a_number_from_one_and_a_possible_size() {
-        assert!(save("f", 1, MAX_FILE_SIZE).is_ok() && save("f", u64::MAX, 0).is_ok());
+        assert!(save("f", 1, MAX_FILE_SIZE).is_ok() && save("f", (1 << 63) - 1, 0).is_ok());
         let too_long = "f".repeat(1025);
         for bad in [
             save("", 1, 0),
             save(&too_long, 1, 0),
             save("f", 0, 0),
+            save("f", 1 << 63, 0),
+            save("f", u64::MAX, 0),
             save("f", 1, MAX_FILE_SIZE + 1),
         ] {
             assert_eq!(bad.unwrap_err().status, Status::Invalid);

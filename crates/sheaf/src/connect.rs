@@ -9,6 +9,7 @@ use sheaf_net::os::{Location, Runtime, Site};
 
 /// Opens a cluster file or a folder, and starts a thread from which to reach it.
 pub fn connect(location: &Location) -> Result<(Site, Runtime, Context), SheafError> {
+    sheaf_net::occupy_standard_descriptors();
     let site = Site::for_rank(location)?;
     let runtime = Runtime::new(&site, 1).map_err(|error| match error.kind() {
         ErrorKind::OutOfMemory => Status::NoMemory.because(format!("a rank's thread: {error}")),

@@ -1,7 +1,8 @@
 //! Calls from exit handlers and destructors, when the caller's thread-local state may be gone.
 //!
 //! `exit` destroys the thread's thread-local variables before it runs the handlers, and tokio and
-//! the logger panic without theirs. Such a call is therefore moved to a fresh thread.
+//! the logger panic without theirs. Such a call is therefore moved to a fresh thread. So is one from
+//! a thread that has little stack.
 //!
 //! Variables are destroyed in the reverse order of their first use. So a marker that is first used
 //! just after the variables of tokio, or of the logger, is destroyed just before them, and its
@@ -13,7 +14,11 @@ use std::thread;
 
 use parking_lot::Mutex;
 use sheaf_net::os::{Runtime, block_signals, thread_builder};
+use sheaf_net::{MaskedTraps, stack_left};
 use tokio::runtime::Handle;
+
+/// Several times what a join takes, which is more than any other call.
+const STACK_FOR_A_CALL: usize = 256 << 10;
 
 thread_local! {
     // It has no destructor, so it can always be read.
@@ -47,9 +52,10 @@ fn is_exiting() -> bool {
     IS_EXITING.get() || Handle::try_current().is_err_and(|error| error.is_thread_local_destroyed())
 }
 
-/// Runs `work` on this thread or, if this thread is exiting, waits for another to run it.
+/// Runs `work` on this thread or, if that is exiting or short of stack, waits for another to run it.
 pub fn on_a_live_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
-    if !is_exiting() {
+    let _masked = MaskedTraps::begin();
+    if !is_exiting() && stack_left().is_none_or(|left| left >= STACK_FOR_A_CALL) {
         return work();
     }
     let work = Mutex::new(Some(work));

@@ -1,12 +1,16 @@
 //! What the program that started this process says of its rank, the job's size, and the run.
 //!
-//! Sheaf's own variables come first. Two rules keep a restart from going wrong in silence:
+//! Sheaf's own variables come first. Three rules keep a restart from going wrong in silence:
 //!
+//! - Of launchers within each other, the innermost numbers a process and names its run.
 //! - Processes that a launcher has numbered never each become a job of one.
-//! - Two launches never have one name, whatever `SHEAF_JOB` is, if their launcher names them.
+//! - Two launches never have one name, whatever `SHEAF_JOB` is. One that nothing names is refused.
 
 mod ancestors;
 mod known;
+mod nesting;
+mod torch;
+mod unnamed;
 
 use std::fs::File;
 use std::io::Read;
@@ -14,19 +18,24 @@ use std::io::Read;
 use sheaf_core::{Rank, SheafError, Status};
 use sheaf_net::os::variables::{self, Lookup};
 
-use self::known::{Kind, LAUNCHERS, Launcher};
+use self::ancestors::Lineage;
+use self::known::{Kind, LAUNCHERS, Launcher, SHEAF_RUN};
 
 /// The launcher of this process, which may be none.
 pub struct JobLauncher<'a> {
     variable: Lookup<'a>,
     known: Option<&'static Launcher>,
+    lineage: Lineage<'a>,
 }
 
 impl<'a> JobLauncher<'a> {
     pub fn detect(variable: Lookup<'a>) -> Self {
-        let in_use = LAUNCHERS.iter().filter(|it| it.is_in_use(variable));
-        // Any other launcher was started by the batch script.
-        Self { variable, known: in_use.min_by_key(|it| it.is_batch_script(variable)) }
+        Self::with_lineage(variable, Lineage::OF_THIS_PROCESS)
+    }
+
+    fn with_lineage(variable: Lookup<'a>, lineage: Lineage<'a>) -> Self {
+        let undecided = Self { variable, known: None, lineage };
+        Self { known: undecided.innermost(), ..undecided }
     }
 
     /// Whether this process was started by itself.
@@ -37,12 +46,14 @@ impl<'a> JobLauncher<'a> {
 
     pub fn rank(&self) -> Result<Rank, SheafError> {
         let theirs = self.known.map_or(&[][..], |it| it.rank);
-        let rank = first_number(self.variable, &[&["SHEAF_RANK"], theirs].concat())?;
+        let rank = first_number(&|name| self.value(name), &[&["SHEAF_RANK"], theirs].concat())?;
+        self.require_no_later_numbering()?;
+        self.require_known_order()?;
         rank.map(Rank).ok_or_else(|| self.missing("SHEAF_RANK"))
     }
 
     pub fn size(&self) -> Result<u32, SheafError> {
-        let ours = variables::parsed(self.variable, "SHEAF_SIZE")?;
+        let ours = variables::parsed(&|name| self.value(name), "SHEAF_SIZE")?;
         let size = match self.known.filter(|it| ours.is_none() || it.kind == Kind::SheafRun) {
             None => ours,
             // A script is told the size of its allocation, and has not been started that often.
@@ -68,7 +79,7 @@ impl<'a> JobLauncher<'a> {
                 other.place(ancestor) == other.place(variable)
                     && believed.place(ancestor) != believed.place(variable)
             };
-            if !ancestors::any_environment(shows_other_is_outer) {
+            if !self.lineage.any_environment(shows_other_is_outer) {
                 return Err(Status::Invalid.because(format!(
                     "{} says that this process is alone, but {} has numbered it too. Set SHEAF_RANK \
                      and SHEAF_SIZE, or use sheaf_join_comm",
@@ -102,13 +113,17 @@ impl<'a> JobLauncher<'a> {
     /// The launcher's own name for the launch.
     fn launch(&self) -> Option<String> {
         let known = self.known?;
-        let proxy = (known.kind == Kind::Pmi).then(ancestors::hydra_control_port).flatten();
+        if known.kind == Kind::Torch {
+            return joined(torch::launch(self.variable, known).into_iter(), ".");
+        }
+        let proxy = self.lineage.hydra_control_port().filter(|_| known.speaks_pmi());
         // Hydra may start its proxies in several of Slurm's steps, and SHEAF_JOB must still bring
         // their ranks together.
         let ignores_step =
             self.is_set("SHEAF_JOB") && known.kind == Kind::Pmi && self.is_set("MPI_LOCALNRANKS");
         let names = known.run.iter().filter(|name| !(ignores_step && **name == "SLURM_STEP_ID"));
-        joined(proxy.into_iter().chain(names.filter_map(|name| (self.variable)(name))), ".")
+        let values = names.filter_map(|name| (self.variable)(name));
+        joined(proxy.into_iter().chain(values).chain(self.given_launch()), ".")
     }
 
     /// The error for a value that neither Sheaf's variable `ours` nor the launcher gives.
@@ -121,8 +136,16 @@ impl<'a> JobLauncher<'a> {
         })
     }
 
+    /// A variable, unless it numbers the task of a `sheaf run` within which this launch was made.
+    fn value(&self, name: &str) -> Option<String> {
+        let is_outer = matches!(name, "SHEAF_RANK" | "SHEAF_SIZE")
+            && SHEAF_RUN.is_in_use(self.variable)
+            && self.known.is_some_and(|it| it.kind != Kind::SheafRun);
+        (self.variable)(name).filter(|_| !is_outer)
+    }
+
     fn is_set(&self, name: &str) -> bool {
-        (self.variable)(name).is_some()
+        self.value(name).is_some()
     }
 }
 
@@ -145,6 +168,10 @@ impl Launcher {
             Kind::PmiWithoutNumbers => has_any(&["PMI_FD", "PMI_PORT"]),
             _ => has_any(self.rank),
         }
+    }
+
+    fn speaks_pmi(&self) -> bool {
+        matches!(self.kind, Kind::Pmi | Kind::PmiWithoutNumbers)
     }
 
     fn size(&self, variable: Lookup) -> Result<Option<u32>, SheafError> {

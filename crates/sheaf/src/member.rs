@@ -12,7 +12,7 @@ use sheaf_catalog::Recollection;
 use sheaf_coordinator::Context;
 use sheaf_core::digest::Digest;
 use sheaf_core::memory::{NoMemory, try_vec};
-use sheaf_core::message::job::{Arrive, Describe, Enter, Greet, Leave, Welcome};
+use sheaf_core::message::job::{Arrive, Describe, Enter, Greet, JobChoices, Leave, Welcome};
 use sheaf_core::message::rank::OfferCores;
 use sheaf_core::message::share::Direction;
 use sheaf_core::strands::{Cores, least_to_offer};
@@ -182,7 +182,7 @@ impl Member {
         if let (Ok(_), Some(memory)) = (&outcome, source.infallible()) {
             copy_overlaps(&table, memory);
         }
-        outcome
+        outcome.map_err(|error| arguments.explain(error))
     }
 
     /// Tells the leader whether this rank can work in a call in which it has so many `bytes`.
@@ -286,6 +286,7 @@ impl Member {
                     return outcome;
                 }
                 RankAction::AskLeader(call) => {
+                    self.context.note_entry(AttemptId { run: self.run, call }, summary.as_ref());
                     let answer = self.ask_leader(call, summary.take()).await;
                     let lost =
                         |error| format!("rank {} lost its node's leader: {error}", self.rank);
@@ -374,7 +375,8 @@ async fn greet_leader(
             let pipe = dialled.ok_or(LinkError::Silent(silence))??;
             let link = Link::open(host, pipe, service.clone(), silence);
             let asked = host.now();
-            let welcome = link.call(&Greet(settings.rank)).await;
+            let Settings { rank, domains, compression, .. } = *settings;
+            let welcome = link.call(&Greet(rank, JobChoices { domains, compression })).await;
             // A leader answers only once it has found rank zero, which may be late.
             deadline += host.now() - asked;
             Ok((welcome?, link))

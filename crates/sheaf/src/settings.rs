@@ -9,9 +9,9 @@ use std::time::Duration;
 use sheaf_core::encoded::Compression;
 use sheaf_core::plan::Domains;
 use sheaf_core::{Rank, SheafError, Status, timeouts};
-use sheaf_net::Interface;
 use sheaf_net::os::Location;
 use sheaf_net::os::variables::{self, Lookup, environment, is_time};
+use sheaf_net::{Interface, MaskedTraps};
 
 use crate::launcher::JobLauncher;
 
@@ -35,9 +35,9 @@ pub struct Settings {
     pub silence: Duration,
     /// `SHEAF_LATENESS`, in seconds: how long the others wait for a rank that is alive.
     pub lateness: Duration,
-    /// `SHEAF_DOMAINS`: how a call is split among aggregators. Rank zero's node decides.
+    /// `SHEAF_DOMAINS`: how a call is split among aggregators. Rank zero decides.
     pub domains: Domains,
-    /// `SHEAF_COMPRESS`: whether saves are compressed. Rank zero's node decides.
+    /// `SHEAF_COMPRESS`: whether saves are compressed. Rank zero decides.
     pub compression: Compression,
     /// Jobs with the same number here share their node's limit on memory, as MPI-IO's do. If they
     /// run their own aggregators, those are small, and only a few do large tasks at once.
@@ -53,6 +53,10 @@ pub struct Settings {
 
 fn invalid(message: String) -> SheafError {
     Status::Invalid.because(message)
+}
+
+pub(crate) fn host_name() -> String {
+    std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default().trim().to_owned()
 }
 
 /// A name for a job of one rank, so that two such programs never meet.
@@ -76,13 +80,12 @@ impl Settings {
 
     /// The settings of one rank on this machine, with the default times.
     pub fn new(location: impl Into<Location>, job: &str, rank: Rank, size: u32) -> Self {
-        let host_name = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
         Self {
             location: location.into(),
             job: job.to_owned(),
             rank,
             size,
-            node: host_name.trim().to_owned(),
+            node: host_name(),
             silence: timeouts::DEFAULT_SILENCE,
             lateness: timeouts::DEFAULT_LATENESS,
             domains: Domains::default(),
@@ -127,7 +130,10 @@ impl Settings {
         if name.is_empty() {
             return Err(invalid("a part of a job needs a name".into()));
         }
-        let run = (!name.starts_with('/')).then(|| JobLauncher::detect(variable).run()).flatten();
+        let launcher = (!name.starts_with('/')).then(|| JobLauncher::detect(variable));
+        launcher.iter().try_for_each(JobLauncher::require_known_order)?;
+        launcher.iter().try_for_each(|launcher| launcher.require_named_launch(size))?;
+        let run = launcher.and_then(|launcher| launcher.run());
         let job = run.map_or_else(|| name.to_owned(), |run| format!("{run}/{name}"));
         Self::with_variables(variable, &job, rank, size)
     }
@@ -139,6 +145,7 @@ impl Settings {
         }
         let rank = launcher.rank()?;
         let size = launcher.size()?;
+        launcher.require_named_launch(size)?;
         let job = launcher.job(size);
         // The launcher gives one name to all the serial programs that a batch script starts.
         let is_serial = size == 1 && variable("SHEAF_JOB").is_none();
@@ -162,7 +169,21 @@ impl Settings {
             let is_store = |name: &str| matches!(name, "SHEAF_STORE" | "SHEAF_CLUSTER");
             Location::from_variables(&|name| variable(name).filter(|_| is_store(name)))
         })?;
-        let defaults = Self::new(location, job, rank, size);
+        Self { mistake, ..Self::new(location, job, rank, size) }.tuned_by(variable)
+    }
+
+    /// A job of this process alone, at `location`. All but its network comes from the environment.
+    pub fn alone_at(location: Location, job: &str) -> Result<Self, SheafError> {
+        // A profile often names the network of the compute nodes, which a login node lacks.
+        let variable = |name: &str| environment(name).filter(|_| name != "SHEAF_INTERFACE");
+        Self::new(location, job, Rank(0), 1).tuned_by(&variable)
+    }
+
+    /// With the variables that say neither where checkpoints are, nor who the rank is.
+    fn tuned_by(self, variable: Lookup) -> Result<Self, SheafError> {
+        // Times are read as real numbers.
+        let _masked = MaskedTraps::begin();
+        let (mut mistake, size) = (self.mistake.clone(), self.size);
         let silence = variables::time(variable, "SHEAF_SILENCE");
         let lateness = variables::time(variable, "SHEAF_LATENESS");
         let domains = variables::word(variable, "SHEAF_DOMAINS");
@@ -170,14 +191,14 @@ impl Settings {
         let shared_windows = variables::switch(variable, "SHEAF_SHARED_WINDOWS");
         let interface = variables::parsed(variable, "SHEAF_INTERFACE");
         let settings = Self {
-            node: variables::text(variable, "SHEAF_NODE").unwrap_or(defaults.node),
-            silence: unless_wrong(silence, &mut mistake).unwrap_or(defaults.silence),
-            lateness: unless_wrong(lateness, &mut mistake).unwrap_or(defaults.lateness),
-            domains: unless_wrong(domains, &mut mistake).unwrap_or(defaults.domains),
+            node: variables::text(variable, "SHEAF_NODE").unwrap_or(self.node),
+            silence: unless_wrong(silence, &mut mistake).unwrap_or(self.silence),
+            lateness: unless_wrong(lateness, &mut mistake).unwrap_or(self.lateness),
+            domains: unless_wrong(domains, &mut mistake).unwrap_or(self.domains),
             compression: unless_wrong(compression, &mut mistake).unwrap_or_default(),
             shared_windows: unless_wrong(shared_windows, &mut mistake).unwrap_or(true),
             interface: unless_wrong(interface, &mut mistake),
-            ..defaults
+            ..self
         };
         match mistake {
             Some(mistake) if size <= 1 => Err(mistake),
@@ -266,8 +287,8 @@ mod tests {
         let torque = "SHEAF_STORE=d PBS_JOBID=5.pbs PBS_VNODENUM=1 PBS_NODENUM=0 PBS_NP=2";
         let slurm = "SHEAF_STORE=d SLURM_PROCID=0 SLURM_NTASKS=9 SLURM_JOB_ID=77 SLURM_STEP_ID=1";
         for (outer, inner, job, rank, size) in [
-            (torque, "", "5.pbs", 1, 2),
-            ("SHEAF_STORE=d PBS_JOBID=5.pbs", "PBS_NODENUM=2 SHEAF_SIZE=3", "5.pbs", 2, 3),
+            (torque, "SHEAF_LAUNCH=x", "5.pbs.x", 1, 2),
+            ("SHEAF_STORE=d PBS_JOBID=5", "PBS_NODENUM=2 SHEAF_SIZE=3 SHEAF_LAUNCH=x", "5.x", 2, 3),
             (torque, "PALS_APID=ab PALS_RANKID=3 PMI_RANK=3 PMI_SIZE=4", "ab", 3, 4),
             (torque, "PALS_APID=ab PALS_RANKID=3 SHEAF_SIZE=4", "ab", 3, 4),
             (torque, "ALPS_APP_ID=81 ALPS_APP_PE=5 SHEAF_SIZE=6", "81", 5, 6),

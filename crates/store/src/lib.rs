@@ -22,11 +22,15 @@ mod untaken;
 
 pub use backend::{LIST_EXPANSION, SegmentReader, SegmentWriter, encode_list, used_by};
 pub use encode::Encoder;
-pub use folder::{Checkpoints, Folder, JobFile, JobFiles, Refusal, Save, StoredDraft, Voucher};
-pub use folder::{is_incomplete_array_list, read_array_list, write_array_list};
+pub use folder::{
+    Checkpoints, DraftUse, Folder, JobFile, JobFiles, Refusal, Save, StoredDraft, Voucher,
+};
+pub use folder::{
+    is_incomplete_array_list, read_array_list, unedited_array_list, write_array_list,
+};
 pub use image::{CachedWindow, Image, StoredWindow};
 pub use refused_reads::RefusedReads;
 pub use servers::{Originals, OthersWait, Reader, Rebuild, Rebuilt, Remote, Servers, Writer};
 pub use sheaf_core::durable::UnconfirmedParts;
-pub use storage::{Storage, WriteOptions, open_storage};
+pub use storage::{GivenUp, NewWriter, Progress, Storage, WriteOptions, open_storage};
 pub use untaken::{Untaken, Window, WindowBudget};

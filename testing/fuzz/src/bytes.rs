@@ -93,13 +93,13 @@ const DECODERS: &[fn(&[u8])] = decoders! {
         share::TakePacket, share::GivePacket, share::CopyShared, job::Reattach, job::PingLeader,
         job::RollCall, job::FetchPage, rank::OfferCores, rank::RunStrand, rank::StrandProgress, server::TimeWrites,
         server::MeasureRoom,
-        aggregator::Appoint, aggregator::IntroduceMember, aggregator::PassOn, aggregator::FindMembersLateFile,
-        aggregator::FindLateFile,
+        aggregator::Appoint, aggregator::IntroduceMember, aggregator::PassOn, aggregator::CheckMembersGrant,
+        aggregator::CheckGrant,
         post::HandOver, post::Relay, post::PaintRank, post::ClearRank,
         server::Write, server::Read, server::Seal, server::SealOwn, server::Confirm, server::Scrub, server::Fence,
         server::Replicate, server::ExpectServer, server::DescribeCopy, server::FetchCopy,
         server::LocateCopy, server::Inventory, server::Delete, server::Probe, Swap,
-        server::ListAside, server::ReleaseAside, server::Testify, server::FindServer,
+        server::ListAside, server::ReleaseAside, server::Testify, server::CastBallot,
         watch::ProbeAggregator, watch::ProbeCatalog;
     values: Extents, Manifest, Vec<Entry>, Items, Selector,
         records::Rendezvous, records::Run, records::OpenAttempt, records::MaintenanceOwner, records::File

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sheaf_catalog::Ledger;
 use sheaf_core::catalog_log::Policy;
-use sheaf_core::numbers::Confirmers;
+use sheaf_core::numbers::{Confirmers, Identity};
 use sheaf_core::records::{File, Purpose};
 use sheaf_core::roster::Roster;
 use sheaf_core::{AttemptId, Call, Checkpoint, Cluster, Report, RunId, ServerId};
@@ -86,7 +86,7 @@ impl NumbersWorld {
 }
 
 fn confirmers_at(address: &str) -> Confirmers {
-    [(SERVER, address.to_owned())].into()
+    [(SERVER, Identity { address: address.to_owned(), ..Identity::default() })].into()
 }
 
 impl Model for NumbersScenario {

@@ -41,6 +41,10 @@ enum Fault {
     HiddenLoss,
     /// Only task 0 does.
     HopelessTask,
+    /// As `HiddenLoss`, where each failure is excused by an older try of aggregator 0 that never ends.
+    OverlappingTries,
+    /// Aggregator 0 finds no room, and the others are dead.
+    FullDisk,
     /// Too few servers are left, and a try may never end.
     HungServers,
     /// A server that the call needs crawls, so that tries fail, succeed or never end.
@@ -54,6 +58,17 @@ enum Bug {
     IgnoresOwnIsolation,
     NeverAsksServers,
     AnySuccessStopsTheClock,
+    NeverBlamesServers,
+}
+
+impl Fault {
+    /// Whether each try ends within [`LONGEST_TRY`].
+    fn ends_tries(self) -> bool {
+        matches!(
+            self,
+            Self::HiddenLoss | Self::HopelessTask | Self::OverlappingTries | Self::FullDisk
+        )
+    }
 }
 
 struct Calls {
@@ -100,7 +115,9 @@ impl Calls {
             Fault::LostAggregators => it.aggregator == 0,
             Fault::NeedlessServers | Fault::Crawl => true,
             Fault::HopelessTask => it.task != 0,
-            Fault::HiddenLoss | Fault::HungServers => false,
+            Fault::HiddenLoss | Fault::OverlappingTries | Fault::FullDisk | Fault::HungServers => {
+                false
+            }
         }
     }
 
@@ -111,15 +128,14 @@ impl Calls {
             Fault::NeedlessServers => false,
             Fault::HopelessTask => it.task == 0,
             Fault::HiddenLoss | Fault::HungServers | Fault::Crawl => true,
+            Fault::OverlappingTries | Fault::FullDisk => true,
         }
     }
 
     fn may_time_pass(&self, call: &Call) -> bool {
         match self.fault {
             Fault::ShortCut => call.is_healed || call.time + TICK < SILENCE,
-            Fault::HiddenLoss | Fault::HopelessTask => {
-                call.running.iter().all(|it| it.age < LONGEST_TRY)
-            }
+            fault if fault.ends_tries() => call.running.iter().all(|it| it.age < LONGEST_TRY),
             Fault::Crawl => call.time < CRAWL_SHOWN || call.has_live_aggregator_failed,
             _ => true,
         }
@@ -135,13 +151,14 @@ impl Calls {
             Fault::Crawl if call.time < CRAWL_SHOWN => Supply::Lagging,
             Fault::Crawl => Supply::Crawling,
             Fault::LostAggregators | Fault::HiddenLoss | Fault::HopelessTask => Supply::Enough,
+            Fault::OverlappingTries | Fault::FullDisk => Supply::Enough,
         }
     }
 
     /// By when the call must be refused. `None` if it must not be.
     fn deadline(&self) -> Option<u64> {
         match self.fault {
-            Fault::HiddenLoss | Fault::HopelessTask => Some(PROMISED),
+            fault if fault.ends_tries() => Some(PROMISED),
             Fault::HungServers | Fault::Crawl => Some(PROMISED - RECORDING),
             _ => None,
         }
@@ -150,14 +167,14 @@ impl Calls {
     fn tick(&self, call: &mut Call) {
         call.time = PROMISED.min(call.time + TICK);
         // Ages matter only where they are limited.
-        if matches!(self.fault, Fault::HiddenLoss | Fault::HopelessTask) {
+        if self.fault.ends_tries() {
             call.running.iter_mut().for_each(|it| it.age += TICK);
         }
         let is_isolated = self.fault == Fault::Isolation && !call.is_healed && call.time > 2 * DIAL;
         let is_in_touch = !is_isolated || self.bug == Some(Bug::IgnoresOwnIsolation);
         call.clock.advance(Duration::from_secs(TICK), is_in_touch);
         call.clock.observe(self.supply(call));
-        call.is_refused |= call.clock.lacks_servers();
+        call.is_refused |= call.clock.lacks_servers() || call.clock.overdue().is_some();
     }
 
     fn succeed(&self, call: &mut Call, it: Try) {
@@ -171,15 +188,23 @@ impl Calls {
     fn fail(&self, call: &mut Call, place: usize) {
         let grant = |place: usize| {
             let Try { aggregator, task, .. } = call.running[place];
-            Grant { epoch: Epoch(place as u32), task, aggregator, since: Duration::ZERO }
+            Grant { epoch: Epoch(1 + place as u32), task, aggregator, since: Duration::ZERO }
         };
         let failed = grant(place);
         let others = (0..self.aggregators).filter(|other| *other != place).map(grant);
+        let endless = Grant { epoch: Epoch(0), aggregator: 0, ..failed };
+        let others = others.chain((self.fault == Fault::OverlappingTries).then_some(endless));
+        let is_full = self.fault == Fault::FullDisk;
+        let is_dead = is_full && failed.aggregator != 0;
+        let lack = if is_full && !is_dead { Lack::RoomInReach } else { Lack::Service };
+        if !is_dead && self.bug != Some(Bug::NeverBlamesServers) {
+            call.tries.blames_servers(failed.aggregator);
+        }
         let is_before_lag_shows = self.fault == Fault::Crawl && call.time <= DIAL;
         call.has_live_aggregator_failed |= failed.aggregator == 0 && !is_before_lag_shows;
         call.is_refused |= match self.bug == Some(Bug::BlamesServersForAggregators) {
-            true => !call.clock.failed(Work::Task(failed.task), Lack::Service),
-            false => !call.tries.failed(failed, Lack::Service, others, &mut call.clock),
+            true => !call.clock.failed(Work::Task(failed.task), lack),
+            false => !call.tries.failed(failed, lack, others, &mut call.clock),
         };
     }
 }
@@ -278,6 +303,9 @@ fn holds(faults: &[Fault]) {
         let counts = match fault {
             // The other tasks need an aggregator too.
             Fault::HopelessTask => 2..=3,
+            // Hope ends only when many have failed.
+            Fault::OverlappingTries => 3..=3,
+            Fault::FullDisk => 1..=2,
             // With three, each has millions of states.
             Fault::ShortCut | Fault::Isolation | Fault::Crawl => 1..=2,
             _ => 1..=3,
@@ -298,6 +326,14 @@ fn a_call_that_can_succeed_is_never_refused() {
 #[test]
 fn a_call_that_lacks_servers_is_refused_within_a_minute() {
     holds(&[Fault::HiddenLoss, Fault::HopelessTask, Fault::HungServers, Fault::Crawl]);
+}
+
+#[test]
+fn the_deadline_ends_what_each_other_limit_excuses() {
+    holds(&[Fault::OverlappingTries, Fault::FullDisk]);
+    let bug = Some(Bug::NeverBlamesServers);
+    let calls = Calls { fault: Fault::OverlappingTries, aggregators: 3, bug };
+    assert!(calls.checker().spawn_bfs().join().discovery(IN_TIME).is_some());
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sheaf_catalog::Snapshot;
+use sheaf_catalog::{Snapshot, Swap};
 use sheaf_coordinator::{StoreClient, VerifyReport};
 use sheaf_core::message::server::Scrub;
 use sheaf_core::{Checkpoint, ObjectId, ServerId, timeouts};
@@ -33,7 +33,7 @@ pub async fn check_after_faults(world: &Arc<World>, host: &Host, files: &[File])
         world.count("more lost than parity covers");
     } else {
         wait_until_healthy(world, host).await;
-        world.fault_log.forget();
+        world.fault_log.forget_healed(world.now());
         if let Some(oldest) = images.first() {
             let assured = Assured { read: world.now(), sealed: world.now() };
             check_durability(world, host, &oldest.file, oldest.attempt, assured);
@@ -150,7 +150,7 @@ async fn roll_back(world: &Arc<World>, host: &Host, file: &File) {
         world.sleep(2 * timeouts::suspect_after(&world.cluster)).await;
         // If the right catalog comes back, nothing is recovered: that would hide a wrong refusal of
         // it.
-        match world.rng.one_in(2) {
+        match world.rng.one_in(2) && !has_any_server_followed(world, host, &old).await {
             true => world.records.restore(&new),
             false => recover(world, host).await,
         }
@@ -160,4 +160,13 @@ async fn roll_back(world: &Arc<World>, host: &Host, file: &File) {
     world.sleep(timeouts::suspect_after(&world.cluster)).await;
     world.history.require_reported(world, &world.snapshot(host));
     run(&[Verb::Load(None)]).await;
+}
+
+/// Whether a server that had missed the lost commit has copied a change that was made to the `backup`. The
+/// newer catalog lacks that change, so to put it back would be a second rollback, which may be refused too.
+async fn has_any_server_followed(world: &World, host: &Host, backup: &[Swap]) -> bool {
+    let changes = world.records.positions_since(host, backup);
+    let limit = timeouts::copy_position_answer(&world.cluster);
+    let copies = Servers::new(host, &world.cluster, 0, 1).copy_positions(limit).await;
+    copies.values().any(|copy| changes.contains(&copy.position))
 }

@@ -67,6 +67,8 @@ enum Severity {
     /// Faults hit anywhere, but destroy no more than parity covers.
     WithinParity,
     Unlimited,
+    /// As `Unlimited`, where faults come in bursts, last long, and mostly hit servers and aggregators.
+    PilingUp,
 }
 
 pub struct FaultInjector {
@@ -98,6 +100,15 @@ impl FaultInjector {
         Self::with(world, Severity::Mild)
     }
 
+    /// An injector whose faults leave most jobs too few servers, in many ways at once.
+    pub fn piling_up(world: &Arc<World>) -> Self {
+        Self::with(world, Severity::PilingUp)
+    }
+
+    fn piles_up(&self) -> bool {
+        self.severity == Severity::PilingUp
+    }
+
     fn with(world: &Arc<World>, severity: Severity) -> Self {
         tracing::info!("the faults are {severity:?}");
         let (target_server, phase) = (world.rng.pick(&world.servers()), CurrentPhase::new());
@@ -106,7 +117,8 @@ impl FaultInjector {
 
     /// Ends when the last fault has healed.
     pub async fn run(&self) {
-        let count = self.world.rng.pick(&FAULT_COUNTS);
+        let counts: &[_] = if self.piles_up() { &[1, 2, 3] } else { &FAULT_COUNTS };
+        let count = self.world.rng.pick(counts);
         join_all((0..count).map(|_| self.inject_on_trigger())).await;
     }
 
@@ -125,7 +137,11 @@ impl FaultInjector {
                 self.inject(None).await;
             }
         };
-        let later = (0..rng.pick(&[0, 0, 0, 1, 1, 2])).map(|_| follow_up(rng.time(8 * SECOND)));
+        let (count, within) = match self.piles_up() {
+            true => (rng.within(1..=5), rng.pick(&[1, 1, 8, 40]) * SECOND),
+            false => (rng.pick(&[0, 0, 0, 1, 1, 2]), 8 * SECOND),
+        };
+        let later = (0..count).map(|_| follow_up(rng.time(within)));
         tokio::join!(biased; self.inject(Some(triggering)), join_all(later));
     }
 
@@ -155,6 +171,7 @@ impl FaultInjector {
         let fault = self.draw_fault(site);
         let length = match (self.severity, site) {
             (Severity::Mild, Site::Catalog) => rng.time(SECOND),
+            _ if self.piles_up() && self.is_expendable(site) && rng.one_in(2) => FOR_GOOD,
             _ if rng.one_in(6) && self.is_expendable(site) => FOR_GOOD,
             (_, Site::Node { .. }) if rng.one_in(4) => SILENCE - rng.time(8 * SECOND),
             _ if rng.one_in(3) => Duration::from_millis(rng.within(1000..=40_000)),
@@ -170,6 +187,7 @@ impl FaultInjector {
     fn may_hit(&self, site: Site) -> bool {
         match site {
             Site::Driver => false,
+            _ if self.piles_up() => self.is_expendable(site) || self.world.rng.one_in(8),
             _ if self.severity != Severity::Mild => true,
             Site::Aggregator(id) => id.0 > 0,
             _ => site == self.target_server || site == Site::Catalog,
@@ -205,6 +223,8 @@ impl FaultInjector {
     fn draw_fault(&self, site: Site) -> Fault {
         let rng = &self.world.rng;
         match site {
+            // What is slow is the hardest to judge.
+            _ if self.piles_up() && rng.one_in(6) => Fault::Slow,
             _ if self.severity != Severity::Mild && rng.one_in(16) => Fault::Blackout,
             Site::Server(_) if self.severity != Severity::Mild && rng.one_in(12) => {
                 Fault::ManyDisks(rng.pick(&OF_DISKS))

@@ -288,7 +288,7 @@ impl Job {
         if is_first_success && matches!(plan.verb, Verb::Save { .. }) {
             // A draft's revision is no checkpoint. The close reads all of the draft.
             let is_revision = plan.file.key().draft_owner().is_some();
-            let read = if is_revision { Duration::ZERO } else { call.span.call_began };
+            let read = if is_revision { Duration::ZERO } else { self.read_from(call.span) };
             let assured = Assured { read, sealed: self.sealed_at() };
             check_durability(world, host, &plan.file, call.attempt, assured);
             self.check_expiry(&call);
@@ -300,7 +300,14 @@ impl Job {
     /// When its coordinator last had everything synced.
     fn sealed_at(&self) -> Duration {
         let processes = self.processes.lock();
-        processes.iter().map(|process| *process.sealed_at.lock()).max().unwrap_or_default()
+        processes.iter().map(|process| process.last_sealed_at()).max().unwrap_or_default()
+    }
+
+    /// When the call in `span` first had everything synced. It reads every part after that.
+    fn read_from(&self, span: Span) -> Duration {
+        let processes = self.processes.lock();
+        let seals = processes.iter().filter_map(|it| it.first_sealed_after(span.call_began));
+        seals.min().unwrap_or(span.call_began)
     }
 
     /// In a folder, a save that has met no fault lets old checkpoints expire before it succeeds.

@@ -90,10 +90,18 @@ pub enum Scenario {
     Backups,
     /// A server is retired between its confirmation of a save and the commit.
     LateRetirement,
+    /// As `LateRetirement`, where the catalog has lost power with the commit on its way.
+    RetirementInDoubt,
+    /// Faults that excuse no error strike a join, an open, a deletion or a rank's own write.
+    Bearable,
+    /// One server loses power before it has sealed a write to a draft, and another then loses its disk.
+    UnsealedDraft,
     /// The catalog has started anew, and servers that could verify it are away or slow.
     Unverified,
     /// More servers than parity covers die, hang or rot. Every call must still end.
     TooFew,
+    /// Jobs and drafts, while long faults of many kinds pile up on the servers and the aggregators.
+    Shortages,
     /// As `TooFew`, where a read's first try is slow to fail.
     SlowFirstTry,
     /// As `TooFew`, where one server is dead and another crawls.
@@ -112,6 +120,8 @@ pub enum Scenario {
     ShortStall,
     /// Every disk crawls, and perhaps one aggregator or server is lost. No call may be refused.
     Crawling,
+    /// Calls of minutes, with idle nodes and no room to spare, each meet one routine fault.
+    LongCalls,
     /// Jobs and drafts under faults, on a cluster with groups of 16+2.
     Wide,
     /// As `Jobs`, where ranks have so many bytes that they write and read them in strands.
@@ -130,6 +140,8 @@ pub enum Scenario {
     LongQueues,
     /// The servers are restarted one at a time, at any pace. No call may fail.
     RollingRestart,
+    /// As `RollingRestart`, where a roll that never ends earns a call no more time.
+    TimedRoll,
     /// As `RollingRestart`, where each server is restarted once under each job.
     OneRoll,
     /// A node is cut off from the aggregators, which must go on with the other nodes.
@@ -186,6 +198,10 @@ pub enum Scenario {
     RottenRestart,
     /// A folder fails twice under a save, with a short break, and neither time for long enough to refuse it.
     FailingTwice,
+    /// A node's client of the folder fails in many short spells during a join.
+    ShortOutages,
+    /// The checkpoint to which `sheaf rm --after` is to go back expires while the command is paused.
+    ExpiringGoal,
     /// `sheaf rm --after` is paused in its turn, and a job saves a flat file meanwhile.
     LateGoingBack,
     /// A save follows the making of its folder, or a move of its directory, which nobody has synced.
@@ -301,6 +317,7 @@ pub fn simulate(
         | Scenario::Rivals
         | Scenario::SegmentsCloses
         | Scenario::FailingTwice
+        | Scenario::ShortOutages
         | Scenario::StuckTarget
         | Scenario::StuckLongTasks
         | Scenario::LateExpiry
@@ -323,14 +340,16 @@ pub fn simulate(
         Scenario::RemovedCloses if !rng.one_in(3) => {
             cluster = folder::draw_cluster(&rng, rng.pick(&[Format::Segments, Format::Flat]))
         }
-        Scenario::ImagePutBack => cluster = folder::cluster_that_keeps(&rng, Format::Flat, 3),
+        Scenario::ImagePutBack | Scenario::ExpiringGoal => {
+            cluster = folder::cluster_that_keeps(&rng, Format::Flat, 3)
+        }
         Scenario::Lustre | Scenario::NewWay | Scenario::UnmountedFrom => {
             cluster = folder::draw_cluster(&rng, rng.pick(&[Format::Segments, Format::Flat]))
         }
         Scenario::Wide => world::widen(&mut cluster, &rng),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&rng),
         Scenario::LongQueues => cluster = scripted::lost_server::wide_cluster(),
-        Scenario::RollingRestart | Scenario::OneRoll => {
+        Scenario::RollingRestart | Scenario::TimedRoll | Scenario::OneRoll => {
             cluster = scripted::rolling_restart::cluster(&rng)
         }
         Scenario::OldDisk => cluster = scripted::recovery::small_cluster(&rng, &cluster),
@@ -347,8 +366,14 @@ pub fn simulate(
         Scenario::LateEnds | Scenario::CrawlingAggregator => {
             cluster = world::plain_cluster(scripted::late_ends::SERVERS, 1, 1, 256)
         }
-        Scenario::TwoLacks => cluster = world::plain_cluster(8, 1, 1, 256),
+        Scenario::Bearable => {
+            cluster = world::plain_cluster(scripted::bearable::SERVERS, 1, 1, 256)
+        }
+        Scenario::TwoLacks | Scenario::UnsealedDraft => {
+            cluster = world::plain_cluster(8, 1, 1, 256)
+        }
         Scenario::ShortStall => cluster = world::plain_cluster(4, 2, 1, 4096),
+        Scenario::LongCalls => cluster = scripted::long_calls::cluster(&rng),
         Scenario::Crawling => cluster = scripted::crawling::cluster(&rng),
         Scenario::SilentNode => cluster = scripted::silent_node::cluster(&rng),
         _ => {}
@@ -365,7 +390,8 @@ pub fn simulate(
         cluster.aggregators.clear();
     }
     let world = World::new(rng, Arc::new(cluster), bug);
-    let has_large_shares = matches!(scenario, Scenario::Strands | Scenario::FolderStrands);
+    let has_large_shares =
+        matches!(scenario, Scenario::Strands | Scenario::FolderStrands | Scenario::LongCalls);
     world.has_large_shares.store(has_large_shares, Relaxed);
     let has_many_nodes =
         matches!(scenario, Scenario::Regrid | Scenario::FolderRegrid | Scenario::SeparateRegrid);

@@ -105,8 +105,9 @@ impl Program {
         match (result, due) {
             (Ok(()), Some(attempt)) => {
                 let process = world.executor.running().expect("this is running");
-                let sealed = span.call_began.max(*process.sealed_at.lock());
-                let assured = Assured { read: span.call_began, sealed };
+                let sealed = span.call_began.max(process.last_sealed_at());
+                let read = process.first_sealed_after(span.call_began).unwrap_or(span.call_began);
+                let assured = Assured { read, sealed };
                 check_durability(world, host, file, attempt, assured);
                 world.triggers.fire(Trigger::Success, &process);
             }
@@ -152,7 +153,7 @@ pub fn ending_of_draft_call(world: &World, span: Span, error: Option<&SheafError
         None => Ended::CommitInDoubtUntil(world.now()),
         Some(error) => {
             let process = world.executor.running().expect("this is running");
-            let sealed = *process.sealed_at.lock();
+            let sealed = process.last_sealed_at();
             world.fault_log.ending_with(error, span, sealed, world.now())
         }
     }

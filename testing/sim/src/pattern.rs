@@ -118,10 +118,15 @@ impl Plan {
 
     /// What a save puts in `range`. No byte of it is zero.
     pub fn content(&self, range: ByteRange) -> impl Iterator<Item = u8> {
-        // A third of the plans compress. Only every 32nd of their bytes depends on its offset.
-        let period = if self.salt.is_multiple_of(3) { 32 } else { 1 };
+        // A third of the plans compress. As in a model's field, each word of theirs has one byte of noise,
+        // one that changes slowly, and two that differ only from each other.
+        let compresses = self.salt.is_multiple_of(3);
         let byte = move |offset: u64| {
-            let varying = if offset.is_multiple_of(period) { offset } else { u64::MAX };
+            let varying = match offset % 4 {
+                1 if compresses => !(offset / 64 * 4),
+                place @ (2 | 3) if compresses => !place,
+                _ => offset,
+            };
             (sheaf_core::codec::scramble(self.salt ^ varying) as u8).max(1)
         };
         (range.start..range.end).map(byte)

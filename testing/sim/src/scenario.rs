@@ -16,9 +16,9 @@ use crate::lanes::{LANES, run_drafts, run_lane};
 use crate::pattern::File;
 use crate::phase::Phase;
 use crate::scripted::{
-    crawling, dead_aggregators, disk_losses, inherited_rot, lost_changes, lost_rebuild,
-    lost_server, no_catalog, no_quorum, outages, paused_rank, recovery, rolling_restart,
-    silent_node, stalled_jobs, too_few, unverified,
+    crawling, dead_aggregators, disk_losses, inherited_rot, late_retirement, lost_changes,
+    lost_rebuild, lost_server, no_catalog, no_quorum, outages, paused_rank, recovery,
+    rolling_restart, silent_node, stalled_jobs, too_few, unverified,
 };
 use crate::times::{FOR_EVER, START_UP};
 use crate::world::{Lustre, Site, Trigger, World};
@@ -78,6 +78,8 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
             let has_long_tasks = scenario == Scenario::StuckLongTasks;
             return crate::folder::stuck_target::play(&world, &host, has_long_tasks).await;
         }
+        Scenario::ShortOutages => return crate::folder::short_outages::play(&world).await,
+        Scenario::ExpiringGoal => return crate::folder::expiring_goal::play(&world).await,
         Scenario::NewWay => return surroundings::new_way(&world).await,
         Scenario::Privacy => return privacy::play(&world).await,
         Scenario::EarlyReader => return surroundings::early_reader(&world).await,
@@ -123,8 +125,10 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::InheritedRot => return inherited_rot::play(world).await,
         Scenario::LostServer => return lost_server::play(world, host).await,
         Scenario::LongQueues => return lost_server::behind_long_queues(world, host).await,
-        Scenario::RollingRestart => return rolling_restart::play(world, host, true).await,
-        Scenario::OneRoll => return rolling_restart::play(world, host, false).await,
+        Scenario::RollingRestart | Scenario::TimedRoll | Scenario::OneRoll => {
+            return rolling_restart::play(world, host, scenario).await;
+        }
+        Scenario::UnsealedDraft => return crate::scripted::unsealed_draft::play(world, host).await,
         Scenario::SilentNode => return silent_node::play(world, host).await,
         Scenario::Outages => return outages::play(world).await,
         Scenario::Reboot => return outages::reboot(world).await,
@@ -132,9 +136,11 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::NoQuorum => return no_quorum::play(world).await,
         Scenario::LostChanges => return lost_changes::play(world, host).await,
         Scenario::Backups => return crate::scripted::backups::play(world, host, &files[0]).await,
-        Scenario::LateRetirement => {
-            return crate::scripted::late_retirement::play(world, host, &files[0]).await;
+        Scenario::LateRetirement | Scenario::RetirementInDoubt => {
+            let is_in_doubt = scenario == Scenario::RetirementInDoubt;
+            return late_retirement::play(world, host, &files[0], is_in_doubt).await;
         }
+        Scenario::Bearable => return crate::scripted::bearable::play(world, host).await,
         Scenario::Unverified => return unverified::play(world, host).await,
         Scenario::TooFew => return too_few::play(world, host).await,
         Scenario::SlowFirstTry => return too_few::stall_first_try(world).await,
@@ -147,6 +153,7 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
             return crate::scripted::late_ends::crawl_through_aggregators(world).await;
         }
         Scenario::ShortStall => return crawling::stall_briefly(world).await,
+        Scenario::LongCalls => return crate::scripted::long_calls::play(world).await,
         Scenario::Crawling => return crawling::play(world).await,
         Scenario::Closes => return crate::closes::play(world, host, false).await,
         Scenario::RemovedCloses => return crate::closes::play(world, host, true).await,
@@ -161,11 +168,17 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
 }
 
 async fn run_round(world: &Arc<World>, host: &Host, files: &[File], scenario: Scenario) {
-    let (rng, injector) = (&world.rng, FaultInjector::new(world));
+    let rng = &world.rng;
+    let injector = match scenario {
+        Scenario::Shortages => FaultInjector::piling_up(world),
+        _ => FaultInjector::new(world),
+    };
     let work = async {
         let has_drafts = |lane| match scenario {
             Scenario::Drafts => lane == 0 || rng.one_in(2),
-            Scenario::Retiring | Scenario::Wide | Scenario::Racks => rng.one_in(4),
+            Scenario::Retiring | Scenario::Wide | Scenario::Racks | Scenario::Shortages => {
+                rng.one_in(4)
+            }
             _ => false,
         };
         let run = async |lane| match has_drafts(lane) {

@@ -94,7 +94,11 @@ fn every_injected_bug_is_caught_by_the_promise_that_it_breaks() {
 
 #[test]
 fn of_two_rivals_over_one_base_only_one_commits() {
-    common::holds(Rivals, 200, "status Conflict, overtaken changes");
+    common::holds(
+        Rivals,
+        200,
+        "status Conflict, overtaken changes, rivals that died in their turn",
+    );
     common::catches(Rivals, 200, InjectedBug::NoTurn, Promise::NoCollateralDamage);
 }
 
@@ -118,6 +122,16 @@ fn a_save_outlasts_two_spells_of_errors_that_are_each_too_short_for_a_refusal() 
 }
 
 #[test]
+fn a_join_outlasts_many_short_outages() {
+    common::holds(Scenario::ShortOutages, 50, "status Ok");
+}
+
+#[test]
+fn going_back_takes_no_goal_that_expires_meanwhile_for_damaged() {
+    common::holds(Scenario::ExpiringGoal, 300, "goals that expired under a removal");
+}
+
+#[test]
 fn saves_go_on_whichever_files_a_stuck_target_holds() {
     common::holds(
         Scenario::StuckTarget,
@@ -127,9 +141,8 @@ fn saves_go_on_whichever_files_a_stuck_target_holds() {
 }
 
 #[test]
-#[should_panic(expected = "it hangs")]
-fn open_bug_a_task_of_many_files_keeps_meeting_a_stuck_target() {
-    common::holds(Scenario::StuckLongTasks, 10, "revoked");
+fn a_task_of_many_files_gets_past_a_stuck_target() {
+    common::holds(Scenario::StuckLongTasks, 40, "revoked");
 }
 
 #[test]

@@ -2,14 +2,15 @@
 
 mod common;
 
-use common::{catches, holds};
+use common::known::{Failure, KnownSeed, surprises};
+use common::{catches, holds, holds_but_for};
 use sheaf_net::{InjectedBug, Step};
 use sheaf_sim::Scenario::{
     self, DeadAggregators, DiskLosses, Drafts, Jobs, LostRebuild, LostServer, NoCatalog, NoQuorum,
     OldDisk, OldRacks, Outages, Partition, PausedRank, Racks, Recovery, Retiring, SilentNode,
     StalledJobs, TooFew, Wide,
 };
-use sheaf_sim::{Promise, simulate, sweep};
+use sheaf_sim::{Promise, Violation, simulate, sweep};
 
 /// Two thirds of them have separate aggregators, and seven in eleven disk faults are neither hangs
 /// nor failures of the whole disk. That leaves 10,000 seeds' worth of each other fault.
@@ -69,6 +70,12 @@ fn every_promise_holds_when_ranks_move_their_own_bytes() {
 }
 
 #[test]
+fn calls_of_minutes_survive_routine_faults_with_no_room_to_spare() {
+    let listed = "strands saved, strands loaded, case PausedNode, case Resets, case CatalogAway";
+    holds(Scenario::LongCalls, 100, listed);
+}
+
+#[test]
 fn every_promise_holds_in_restarts_on_other_grids() {
     let listed = "\
         scattered, updates scattered, cleared before scattering, letters relayed, revoked, \
@@ -100,6 +107,23 @@ fn every_call_succeeds_even_if_the_roll_never_ends() {
     holds(Scenario::RollingRestart, 100, "rebuilt, endless rolls, single rolls");
 }
 
+/// About one seed in forty shows it.
+#[test]
+#[should_panic = "known issue"]
+fn every_call_succeeds_within_30_s_even_if_the_roll_never_ends() {
+    let failed = sweep(Scenario::TimedRoll, common::seeds(300), None, usize::MAX).violations;
+    let late = Failure(Promise::Progress, "a call took");
+    assert!(failed.values().all(|violation| late.matches(violation)), "{failed:?}");
+    assert!(failed.len() <= 20, "far more calls are late than usual: {failed:?}");
+    assert!(failed.is_empty(), "known issue: {failed:?}");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_draft_survives_a_lost_disk_after_a_loss_of_power_before_a_seal() {
+    holds_but_for(Scenario::UnsealedDraft, 50, Failure(Promise::Progress, "status: Corrupt"));
+}
+
 #[test]
 fn a_silent_node_holds_up_only_its_own_cells() {
     holds(SilentNode, 50, "revoked");
@@ -119,7 +143,7 @@ fn a_node_that_has_lost_power_is_given_up_in_time_although_it_boots_again() {
 #[test]
 #[should_panic = "known issue"]
 fn a_second_death_does_not_put_off_the_outcome() {
-    require_prompt(Scenario::TwoDeaths);
+    holds_but_for(Scenario::TwoDeaths, 20, Failure(Promise::Progress, "a rank died at"));
 }
 
 #[test]
@@ -133,12 +157,6 @@ fn a_call_that_commits_nothing_ends_in_time_whatever_strikes_between_its_last_st
         case StaleLook, case WarnedRoot, case LateConflict, case SlowAggregators, \
         status Conflict, status PeerLost, status Unavailable";
     holds(Scenario::LateEnds, 200, listed);
-}
-
-fn require_prompt(scenario: Scenario) {
-    let late = sweep(scenario, common::seeds(20), None, usize::MAX).violations;
-    assert!(late.values().all(|violation| violation.promise == Promise::Progress), "{late:?}");
-    assert!(late.is_empty(), "known issue: {late:?}");
 }
 
 #[test]
@@ -198,6 +216,16 @@ fn every_promise_holds_while_the_catalog_is_lost_and_recovered() {
 #[test]
 fn a_save_or_a_close_moves_its_stripes_off_a_server_that_is_retired_just_before_the_commit() {
     holds(Scenario::LateRetirement, 200, "saves, closes, rebuilt, status Ok");
+}
+
+#[test]
+fn so_it_does_if_the_catalog_has_restarted_under_its_first_commit() {
+    holds(Scenario::RetirementInDoubt, 100, "saves, closes, rebuilt, status Ok");
+}
+
+#[test]
+fn no_step_of_a_job_fails_for_a_fault_that_may_only_delay_it() {
+    holds(Scenario::Bearable, 100, "case Reader, case Deletion, case NarrowDraft, case TwoOutages");
 }
 
 #[test]
@@ -300,6 +328,8 @@ fn every_injected_bug_is_caught_by_the_promise_that_it_breaks() {
             InjectedBug::NoReplication => Recovery,
             InjectedBug::EarlySlotReuse => PausedRank,
             InjectedBug::InheritsUnread => Scenario::InheritedRot,
+            // A save reads its parts back, which finds a failed disk too. A draft's revision does not.
+            InjectedBug::TrustsStat => Scenario::Drafts,
             _ => Jobs,
         };
         let promise = match bug {
@@ -340,4 +370,23 @@ fn a_seed_replays_exactly_on_another_thread() {
     let (forward, backward) = (run(&mut (0..200)), backward.join().unwrap());
     forward.iter().zip(&backward).for_each(|(first, again)| assert_eq!(first, again));
     assert_ne!(forward[&0][0].trace, forward[&1][0].trace);
+}
+
+#[test]
+fn a_known_seed_must_fail_in_its_own_way_and_excuses_no_other() {
+    let known = [KnownSeed(Jobs, 7, Failure(Promise::Progress, "a call took"))];
+    let count = |scenario, seeds, failed: &[(u64, Promise, &str)]| {
+        let violations = failed.iter().map(|&(seed, promise, words)| {
+            (seed, Violation { promise, at: Default::default(), description: words.into() })
+        });
+        surprises(&known, scenario, seeds, violations.collect()).len()
+    };
+    let late = |seed| (seed, Promise::Progress, "a call took 70s");
+    assert_eq!(count(Jobs, 0..10, &[late(7)]), 0);
+    assert_eq!(count(Jobs, 0..5, &[]), 0);
+    assert_eq!(count(Jobs, 0..10, &[]), 1);
+    assert_eq!(count(Jobs, 0..10, &[late(7), late(8)]), 1);
+    assert_eq!(count(Drafts, 0..10, &[late(7)]), 1);
+    assert_eq!(count(Jobs, 0..10, &[(7, Promise::Progress, "it hangs")]), 2);
+    assert_eq!(count(Jobs, 0..10, &[(7, Promise::Durable, "a call took 70s")]), 2);
 }

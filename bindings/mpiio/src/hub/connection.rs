@@ -1,6 +1,6 @@
 //! A rank's connection to the hub. Each request has one reply, which is its length and its bytes.
 
-use std::io::{self, Read, Write};
+use std::io;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr, TcpStream};
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use bytemuck::{Pod, Zeroable};
 use sheaf_core::timeouts;
 use socket2::SockRef;
 
+use super::wire::{HubKey, Wire};
 use crate::error::{Class, Result};
 
 /// The most bytes that a rank may send with one request.
@@ -50,6 +51,8 @@ pub struct Invitation {
     pub endpoint: Endpoint,
     /// Not zero if the hub can have a connection from every rank for nonblocking calls.
     pub has_room_for_all: u16,
+    /// The same for all the files at this endpoint.
+    pub key: HubKey,
     pub secret: HubSecret,
 }
 
@@ -95,6 +98,9 @@ pub enum HubRequest {
     /// These two carry the messages of [`sheaf_file::Peers`].
     Claim,
     Recall,
+    Count {
+        by: u64,
+    },
 }
 
 impl HubRequest {
@@ -111,6 +117,7 @@ impl HubRequest {
             Self::Idle => [8, 0, 0],
             Self::Claim => [9, 0, 0],
             Self::Recall => [10, 0, 0],
+            Self::Count { by } => [11, by, 0],
         }
     }
 
@@ -127,6 +134,7 @@ impl HubRequest {
             [8, ..] => Self::Idle,
             [9, ..] => Self::Claim,
             [10, ..] => Self::Recall,
+            [11, by, _] => Self::Count { by },
             _ => return None,
         })
     }
@@ -137,7 +145,7 @@ impl HubRequest {
 pub struct HubConnection {
     invitation: Invitation,
     rank: u32,
-    stream: Option<TcpStream>,
+    stream: Option<Wire>,
     serial: u64,
 }
 
@@ -184,7 +192,7 @@ impl HubConnection {
 
     fn send(&mut self, message: &[u8]) -> io::Result<Vec<u8>> {
         let mut stream = self.stream.take().map_or_else(|| self.connect(), Ok)?;
-        let reply = exchange(&mut stream, message)?;
+        let reply = stream.exchange(message)?;
         self.stream = Some(stream);
         Ok(reply)
     }
@@ -194,7 +202,7 @@ impl HubConnection {
     pub fn rest(&mut self) {
         if let Some(stream) = self.stream.take_if(|_| self.invitation.has_room_for_all == 0) {
             // Otherwise each would keep its port for a minute, and a busy node would run out.
-            SockRef::from(&stream).set_linger(Some(Duration::ZERO)).ok();
+            SockRef::from(&stream.socket).set_linger(Some(Duration::ZERO)).ok();
         }
     }
 
@@ -207,23 +215,28 @@ impl HubConnection {
         Hello { secret: self.invitation.secret, rank: self.rank.into() }
     }
 
-    fn connect(&self) -> io::Result<TcpStream> {
+    fn connect(&self) -> io::Result<Wire> {
         if self.invitation.endpoint.port == 0 {
             return Err(io::Error::other("it could not listen"));
         }
         let address = self.invitation.endpoint.into();
+        let keys = self.invitation.key.derive();
         let mut greetings_left = GREETINGS;
         loop {
-            let mut stream = TcpStream::connect_timeout(&address, timeouts::HUB_CONNECT)?;
-            stream.set_nodelay(true)?;
+            let connect = || TcpStream::connect_timeout(&address, timeouts::HUB_CONNECT);
+            let socket = sheaf_net::above_standard(connect)?;
+            socket.set_nodelay(true)?;
             // A rank zero that has no descriptor left never accepts the connection.
-            stream.set_read_timeout(Some(timeouts::HUB_CONNECT))?;
+            socket.set_read_timeout(Some(timeouts::HUB_CONNECT))?;
+            let mut stream = Wire::new(socket, keys.as_ref())?;
             greetings_left -= 1;
             // A greeting changes nothing, so it may be sent again.
-            match exchange(&mut stream, bytemuck::bytes_of(&self.hello())) {
+            match stream.exchange(bytemuck::bytes_of(&self.hello())) {
                 Err(_) if greetings_left > 0 => {}
                 greeted => {
-                    return greeted.and_then(|_| stream.set_read_timeout(None)).map(|()| stream);
+                    greeted?;
+                    stream.socket.set_read_timeout(None)?;
+                    return Ok(stream);
                 }
             }
         }
@@ -232,16 +245,4 @@ impl HubConnection {
 
 fn is_timeout(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::TimedOut | io::ErrorKind::WouldBlock)
-}
-
-fn exchange(stream: &mut TcpStream, message: &[u8]) -> io::Result<Vec<u8>> {
-    stream.write_all(message)?;
-    let mut length = [0; 8];
-    stream.read_exact(&mut length)?;
-    let length = u64::from_le_bytes(length);
-    let mut reply = Vec::new();
-    match stream.take(length).read_to_end(&mut reply)? as u64 == length {
-        true => Ok(reply),
-        false => Err(io::ErrorKind::UnexpectedEof.into()),
-    }
 }

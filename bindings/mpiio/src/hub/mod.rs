@@ -8,14 +8,15 @@ mod connection;
 mod peers;
 mod service;
 mod state;
+mod wire;
 
-use std::io::{self, Read};
+use std::io;
 use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sheaf_file::Comm;
+use sheaf_file::{Comm, Counter};
 use sheaf_net::os::{descriptor_limit, ip_for_job, variables};
 
 use self::connection::{Endpoint, HubSecret, Invitation};
@@ -102,6 +103,25 @@ impl Hub {
         Class::IO.unless(was_held, "a call has lost its lock, with its connection to rank 0")
     }
 
+    /// Collective. A count that outlasts the handle. Either all ranks get it, or none.
+    pub fn counter(&self, comm: Comm) -> Option<Counter> {
+        if !self.serves_calls && comm.any(!can_reach(self.invitation, self.rank)) {
+            return None;
+        }
+        let own = self.own.clone();
+        // It hangs up each time, or rank zero would keep a descriptor for every reader of every file.
+        let invitation = Invitation { has_room_for_all: 0, ..self.invitation };
+        let mut connection = HubConnection::new(invitation, self.rank);
+        Some(Box::new(move |by| match &own {
+            Some(group) => Ok(group.lock().count(by)),
+            None => {
+                let before = connection.ask(HubRequest::Count { by }, &[]);
+                connection.rest();
+                before.map(|before| number(&before)).map_err(peers::unavailable)
+            }
+        }))
+    }
+
     /// A second connection, for nonblocking calls. Either all ranks get one, or none.
     pub fn connection_for_calls(&self) -> Option<HubConnection> {
         self.serves_calls.then(|| HubConnection::new(self.invitation, self.rank))
@@ -136,13 +156,15 @@ fn invite(group: &Arc<Mutex<HubState>>, size: u32, is_one_machine: bool) -> io::
             ip_for_job(interface.map_err(|error| io::Error::other(error.message))?.as_ref())?
         }
     };
-    let mut secret = HubSecret::default();
-    std::fs::File::open("/dev/urandom")?.read_exact(&mut secret)?;
-    let endpoint = service::offer(ip, secret, group)?.into();
+    // A value that makes no sense turns nothing off.
+    let is_trusted =
+        is_one_machine || variables::trusts_network(&variables::environment) == Ok(true);
+    let secret: HubSecret = wire::random_bytes()?;
+    let (address, key) = service::offer(ip, !is_trusted, secret, group)?;
     // Rank zero may need four descriptors for each rank. Require twice that, to leave as many for
     // the program and for the calls themselves.
     let has_room_for_all = (u64::from(size) <= descriptor_limit() / 8).into();
-    Ok(Invitation { endpoint, has_room_for_all, secret })
+    Ok(Invitation { endpoint: address.into(), has_room_for_all, key, secret })
 }
 
 #[cfg(test)]

@@ -84,7 +84,7 @@ impl Drop for Descriptors {
     }
 }
 
-fn unavailable(error: Error) -> SheafError {
+pub fn unavailable(error: Error) -> SheafError {
     Status::Unavailable.because(error.message.unwrap_or_default())
 }
 

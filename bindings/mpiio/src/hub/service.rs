@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -15,14 +16,17 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sheaf_core::timeouts;
 use sheaf_net::os::{block_signals, explain_shortage, prepare_for, thread_builder};
+use sheaf_net::{above_standard, occupy_standard_descriptors};
 use socket2::{Domain, Socket, Type};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio_rustls::TlsAcceptor;
 
 use super::connection::{Hello, HubRequest, HubSecret, MAX_VALUE, RequestHeader};
 use super::state::{Combination, HubReply, HubState, Link};
+use super::wire::HubKey;
 
 /// Up to this many bytes of a reply are copied behind its length, so that both go in one packet.
 const SENT_WITH_LENGTH: usize = 1024;
@@ -32,27 +36,32 @@ const MAX_STRANGERS: usize = 32;
 static GROUPS: Mutex<BTreeMap<HubSecret, Weak<Mutex<HubState>>>> = Mutex::new(BTreeMap::new());
 
 /// Serves `group`, the state of one open file, to connections that show `secret`, for as long as
-/// that state exists. Returns the address to which they must connect.
+/// that state exists. Returns the address to which they must connect, and its key.
 pub fn offer(
     ip: IpAddr,
+    encrypts: bool,
     secret: HubSecret,
     group: &Arc<Mutex<HubState>>,
-) -> io::Result<SocketAddr> {
-    static LISTENING: Mutex<Vec<SocketAddr>> = Mutex::new(Vec::new());
+) -> io::Result<(SocketAddr, HubKey)> {
+    static LISTENING: Mutex<Vec<(SocketAddr, HubKey)>> = Mutex::new(Vec::new());
     let mut listening = LISTENING.lock();
     let mut groups = GROUPS.lock();
     groups.retain(|_, group| group.strong_count() > 0);
     groups.insert(secret, Arc::downgrade(group));
-    if let Some(address) = listening.iter().find(|address| address.ip() == ip) {
-        return Ok(*address);
+    let open = listening.iter().find(|(at, key)| at.ip() == ip && key.encrypts() == encrypts);
+    if let Some(open) = open {
+        return Ok(*open);
     }
-    listen(ip).inspect(|address| listening.push(*address))
+    let key = if encrypts { HubKey::random()? } else { HubKey::default() };
+    let address = listen(ip, key)?;
+    listening.push((address, key));
+    Ok((address, key))
 }
 
 /// Listens on any port.
 fn bind(ip: IpAddr) -> io::Result<std::net::TcpListener> {
     let address = SocketAddr::new(ip, 0);
-    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    let socket = above_standard(|| Socket::new(Domain::for_address(address), Type::STREAM, None))?;
     socket.bind(&address.into())?;
     // All ranks may connect at once.
     socket.listen(i32::MAX)?;
@@ -60,7 +69,8 @@ fn bind(ip: IpAddr) -> io::Result<std::net::TcpListener> {
     Ok(socket.into())
 }
 
-fn listen(ip: IpAddr) -> io::Result<SocketAddr> {
+fn listen(ip: IpAddr, key: HubKey) -> io::Result<SocketAddr> {
+    let tls = key.derive().map(|keys| TlsAcceptor::from(keys.server_config()));
     let listener = bind(ip)?;
     let address = listener.local_addr()?;
     // The address is offered for good, so all that can fail comes before the thread starts.
@@ -76,12 +86,12 @@ fn listen(ip: IpAddr) -> io::Result<SocketAddr> {
     };
     thread_builder().name("sheaf-hub".into()).spawn(move || {
         block_signals();
-        runtime.block_on(accept(listener));
+        runtime.block_on(accept(listener, tls));
     })?;
     Ok(address)
 }
 
-async fn accept(listener: TcpListener) {
+async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>) {
     let mut strangers = VecDeque::<Stranger>::new();
     loop {
         strangers.retain(|stranger| !stranger.greeting.is_finished());
@@ -90,10 +100,15 @@ async fn accept(listener: TcpListener) {
         {
             oldest.make_way().await;
         }
-        match listener.accept().await.map_err(explain_shortage) {
+        let arrival = poll_fn(|context| {
+            occupy_standard_descriptors();
+            listener.poll_accept(context)
+        });
+        match arrival.await.map_err(explain_shortage) {
             Ok((stream, _)) => {
                 let grace_ends = Instant::now() + timeouts::HUB_GRACE;
-                strangers.push_back(Stranger { grace_ends, greeting: tokio::spawn(greet(stream)) });
+                let greeting = tokio::spawn(shake_hands(stream, tls.clone()));
+                strangers.push_back(Stranger { grace_ends, greeting });
             }
             Err(_) => sleep(Duration::from_millis(10)).await,
         }
@@ -116,25 +131,38 @@ impl Stranger {
     }
 }
 
-async fn greet(mut stream: TcpStream) -> io::Result<()> {
+/// The hub's end of a connection, with or without TLS.
+trait Stream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+
+impl<S: AsyncRead + AsyncWrite + Send + Unpin + 'static> Stream for S {}
+
+async fn shake_hands(socket: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    match tls {
+        Some(tls) => greet(timeout(timeouts::HUB_CONNECT, tls.accept(socket)).await??).await,
+        None => greet(socket).await,
+    }
+}
+
+async fn greet(mut stream: impl Stream) -> io::Result<()> {
     static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
     let mut hello = Hello::default();
     timeout(timeouts::HUB_CONNECT, stream.read_exact(bytemuck::bytes_of_mut(&mut hello))).await??;
     let group = GROUPS.lock().get(&hello.secret).and_then(Weak::upgrade);
     let group = group.ok_or(io::ErrorKind::PermissionDenied)?;
-    stream.set_nodelay(true)?;
     let link = Link { rank: hello.rank as u32, number: CONNECTIONS.fetch_add(1, Relaxed) };
     let peer = ConnectedRank { group, link, holds_lock: false, has_started: false };
     tokio::spawn(serve(stream, peer));
     Ok(())
 }
 
-async fn serve(mut stream: TcpStream, mut peer: ConnectedRank) {
+async fn serve(mut stream: impl Stream, mut peer: ConnectedRank) {
     let Err(error) = answer_all(&mut stream, &mut peer).await;
     drop(stream);
-    // A rank that hangs up has given its call up. After a reset it connects again.
+    // A rank that hangs up has given its call up. After a reset, or a record that was changed on the
+    // way, it connects again.
     let has_hung_up =
-        matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData);
+        matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidInput);
     if peer.has_started {
         match has_hung_up {
             true => peer.group.lock().break_rounds(),
@@ -150,16 +178,17 @@ async fn serve(mut stream: TcpStream, mut peer: ConnectedRank) {
     }
 }
 
-async fn answer_all(stream: &mut TcpStream, peer: &mut ConnectedRank) -> io::Result<Infallible> {
+async fn answer_all(stream: &mut impl Stream, peer: &mut ConnectedRank) -> io::Result<Infallible> {
     let mut reply = HubReply::default();
     loop {
         let (start, rest) = reply.split_at(reply.len().min(SENT_WITH_LENGTH));
         stream.write_all(&[&(reply.len() as u64).to_le_bytes(), start].concat()).await?;
         stream.write_all(rest).await?;
+        stream.flush().await?;
         let mut header = RequestHeader::default();
         stream.read_exact(bytemuck::bytes_of_mut(&mut header)).await?;
         let request = HubRequest::decode(header).filter(|_| header.length <= MAX_VALUE);
-        let request = request.ok_or(io::ErrorKind::InvalidData)?;
+        let request = request.ok_or(io::ErrorKind::InvalidInput)?;
         let mut value = vec![0; header.length as usize];
         stream.read_exact(&mut value).await?;
         reply = peer
@@ -195,6 +224,7 @@ impl ConnectedRank {
                 let reply = group.lock().answer(self.link, serial, request);
                 return reply.await.ok();
             }
+            HubRequest::Count { by } => return Some(group.lock().count(by).to_le_bytes().into()),
             HubRequest::Claim => return group.lock().answer_claims(&value).map(HubReply::from),
             HubRequest::Recall => {
                 let state = group.lock().recalled.upgrade()?;

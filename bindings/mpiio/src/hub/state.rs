@@ -69,6 +69,7 @@ pub struct HubState {
     /// Whether a rank has left that took part in rounds. No further round can end.
     is_broken: bool,
     claims: Claims,
+    count: u64,
     /// The open whose unpublished writes other ranks recall through this hub.
     pub recalled: Weak<Mutex<FileState>>,
 }
@@ -132,6 +133,12 @@ impl HubState {
         self.epoch = epoch;
         self.moved = before.saturating_add(by);
         before
+    }
+
+    /// For a [`sheaf_file::Counter`]. A request that is repeated may count twice.
+    pub fn count(&mut self, by: u64) -> u64 {
+        let after = self.count.wrapping_add(by);
+        std::mem::replace(&mut self.count, after)
     }
 
     /// Answers once no older request conflicts, so a writer is never starved by readers.

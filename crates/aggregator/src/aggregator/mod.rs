@@ -4,17 +4,16 @@ mod rebuild;
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_core::message::aggregator::{
-    AggregatorError, Done, FindLateFile, Introduce, RunTask, Task,
+    AggregatorError, CheckGrant, Done, GrantStatus, Introduce, RunTask, Task,
 };
 use sheaf_core::message::post::Pass;
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
 use sheaf_core::scatter::Groups;
-use sheaf_core::{NodeId, ObjectId, SheafError, Status, timeouts};
+use sheaf_core::{NodeId, SheafError, Status, timeouts};
 use sheaf_net::{Incoming, Link, Step};
 use sheaf_store::OthersWait;
 
@@ -167,6 +166,11 @@ impl Aggregator {
                     let unsynced = self.resources.storage().inherit(request, segments, &progress);
                     Ok(Done { segments: unsynced.await?, ..Done::default() })
                 }
+                Task::ReadBack(segments) => {
+                    let progress = |bytes| counter.note_progress(bytes);
+                    self.resources.storage().read_back(request, segments, &progress).await?;
+                    Ok(Done::default())
+                }
                 Task::Clear(_, pass) => {
                     self.scattering(&resources, request, nodes, *pass, &counter)
                         .clear(&holders)
@@ -233,7 +237,7 @@ impl Aggregator {
             least_pace: Pace { bytes: LEAST_STRIPES * cluster.stripe, time: patience },
         };
         loop {
-            nodes.ping_suspects(holders).await?;
+            nodes.patiently(request.patience_with_nodes(), || nodes.ping_suspects(holders)).await?;
             let counted = nodes.stalls.count_task();
             let turn = memory.tasks.take(host, task.clone(), patience).await;
             if nodes.stalls.suspects_among(holders).is_empty() {
@@ -279,8 +283,9 @@ impl Aggregator {
         })
     }
 
-    pub fn late_file(&self, request: &FindLateFile) -> Option<(ObjectId, Duration)> {
-        self.resources.late_file(request)
+    pub async fn check_grant(self: Arc<Self>, asked: Incoming<CheckGrant>) -> Option<GrantStatus> {
+        let last_move = self.meter.last_move(asked.request.attempt, asked.request.epoch)?;
+        Some(GrantStatus { last_move, late_file: self.resources.late_file(&asked.request) })
     }
 
     pub async fn probe(self: Arc<Self>, _: Incoming<ProbeAggregator>) -> Activity {

@@ -119,11 +119,13 @@ fn request_for(attempt: AttemptId, task: Task, goal: u64) -> RunTask {
         shared_domains: Default::default(),
         compression: Default::default(),
         may_narrow: false,
+        tries_files: false,
         format: Default::default(),
         source: String::new(),
         target: String::new(),
         task: Arc::new(task),
         goal,
+        patience: Duration::ZERO,
     }
 }
 

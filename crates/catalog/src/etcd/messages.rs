@@ -222,12 +222,23 @@ pub struct EtcdStatus {
     /// How far it knows the log to be committed.
     #[prost(uint64, tag = "5")]
     pub committed: u64,
+    /// Its complaints, among which are the cluster's alarms.
+    #[prost(string, repeated, tag = "8")]
+    pub errors: Vec<String>,
+    /// The bytes of its database that are not free for reuse.
+    #[prost(uint64, tag = "9")]
+    pub bytes_in_use: u64,
 }
 
 impl EtcdStatus {
     /// The member that answered.
     pub fn member(&self) -> Option<u64> {
         self.header.as_ref().map(|header| header.member)
+    }
+
+    /// The revision of the last change that it has applied.
+    pub fn revision(&self) -> u64 {
+        self.header.as_ref().map_or(0, |header| header.revision)
     }
 
     /// Whether the member that answered is itself the leader.
@@ -240,6 +251,8 @@ impl EtcdStatus {
 struct ReplyHeader {
     #[prost(uint64, tag = "2")]
     member: u64,
+    #[prost(uint64, tag = "3")]
+    revision: u64,
 }
 
 impl Method for AskStatus {
@@ -256,6 +269,54 @@ pub struct MoveLeader {
 
 impl Method for MoveLeader {
     const PATH: &str = "/etcdserverpb.Maintenance/MoveLeader";
+    type Reply = ();
+}
+
+/// Has all members drop the values that were replaced before a revision.
+#[derive(Clone, PartialEq, Message)]
+pub struct Compact {
+    #[prost(uint64, tag = "1")]
+    pub revision: u64,
+    /// Whether the reply waits until the member has done so.
+    #[prost(bool, tag = "2")]
+    pub waits: bool,
+}
+
+impl Method for Compact {
+    const PATH: &str = "/etcdserverpb.KV/Compact";
+    type Reply = ();
+}
+
+/// Has one member shrink its database to what is in use. It serves nothing meanwhile.
+#[derive(Clone, PartialEq, Message)]
+pub struct Defragment {}
+
+impl Method for Defragment {
+    const PATH: &str = "/etcdserverpb.Maintenance/Defragment";
+    type Reply = ();
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct ChangeAlarm {
+    #[prost(int32, tag = "1")]
+    action: i32,
+    #[prost(uint64, tag = "2")]
+    member: u64,
+    #[prost(int32, tag = "3")]
+    alarm: i32,
+}
+
+impl ChangeAlarm {
+    /// Takes back the alarm that `member` has reached its quota. Until then all refuse every write.
+    pub fn has_room(member: u64) -> Self {
+        const DEACTIVATE: i32 = 2;
+        const NO_SPACE: i32 = 1;
+        Self { action: DEACTIVATE, member, alarm: NO_SPACE }
+    }
+}
+
+impl Method for ChangeAlarm {
+    const PATH: &str = "/etcdserverpb.Maintenance/Alarm";
     type Reply = ();
 }
 

@@ -6,6 +6,7 @@
 
 mod channel;
 mod client;
+mod compaction;
 mod data;
 mod lagging_leader;
 mod launch;

@@ -23,6 +23,7 @@ use sheaf_core::timeouts;
 
 use super::channel::Channel;
 use super::client::EtcdClient;
+use super::compaction::keep_small;
 use super::lagging_leader::replace_lagging_leaders;
 use super::messages::{AskStatus, EtcdStatus};
 use super::startup_check::Others;
@@ -59,6 +60,7 @@ pub async fn supervise(
         }
         () = until_astray(address, others) => Ending::Astray,
         never = unseat_when_stuck(pid, address, others) => match never {},
+        never = keep_small(address, others) => match never {},
         never = replace_lagging_leaders(address, others) => match never {},
     };
     etcd.kill()?;
@@ -116,11 +118,11 @@ async fn until_stranded(etcd: Pid, address: &str, others: &Others<'_>, patience:
 
 /// Waits until the two other members agree with each other, and not with the one at `address`.
 ///
-/// Values do not count: a member that joins copies the leader's, so the two may share a rotten one.
+/// Rotten values do not count: a member that joins copies the leader's, so the two may share one.
 async fn until_astray(address: &str, others: &Others<'_>) {
     let client = EtcdClient::new(others.host, others.site);
     let head = agreement::compared();
-    let read = async || client.read_from_all(address, &head).await.map(agreement::versions_in);
+    let read = async || client.read_from_all(address, &head).await.map(agreement::without_rot);
     let is_outvoted =
         |answers: &Vec<Vec<Item>>| !agreement::agree(answers) && agreement::agree(&answers[1..]);
     loop {

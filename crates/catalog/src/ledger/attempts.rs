@@ -37,6 +37,7 @@ impl Ledger {
         purpose: Purpose,
         lease: Duration,
     ) -> Result<Opened, SheafError> {
+        self.own.note_opened(id);
         let needs =
             if matches!(purpose, Purpose::Load(_)) { Copies::Quorum } else { Copies::Durable };
         let rule = |transaction: &mut Transaction| {
@@ -57,6 +58,7 @@ impl Ledger {
                 return Ok(Ok(Opened { holds: open.holds, policy, record }));
             }
             let holds = record.begin(file, purpose);
+            transaction.denies_checkpoint = matches!(purpose, Purpose::Load(_)) && holds.is_err();
             if let Ok(holds) = holds.clone() {
                 let open = OpenAttempt {
                     id,
@@ -100,15 +102,14 @@ impl Ledger {
         id: AttemptId,
         epochs: &BTreeSet<Epoch>,
     ) -> Result<bool, CatalogError> {
+        self.own.note_fenced(id, epochs);
         self.try_change(&[Key::open(id.run).into()], |transaction| {
-            let Some(mut open) = transaction.renew_lease(id)? else { return Ok(false) };
-            open.fenced.extend(epochs);
+            let is_open = self.own.renew(transaction, id, epochs)?;
             // A fence is logged, so that the servers notice a catalog which has lost it.
-            if !epochs.is_empty() {
+            if is_open && !epochs.is_empty() {
                 transaction.log();
             }
-            transaction.put(&Key::open(id.run), &open);
-            Ok(true)
+            Ok(is_open)
         })
         .await
     }
@@ -186,8 +187,8 @@ impl Ledger {
         Ok(open.map(|open| open.fenced))
     }
 
-    /// As [`Self::fences`], for a server that lets all other epochs write. A catalog that has not
-    /// been verified may have lost a fence, so its word that an attempt is open does not count.
+    /// As [`Self::fences`], for a server that lets all other epochs write. A catalog may have lost a
+    /// fence, unless it has been verified and has [heard from the attempt's opener](super::own_attempts).
     pub async fn verified_fences(
         &self,
         attempt: AttemptId,
@@ -196,6 +197,9 @@ impl Ledger {
         let is_verified = found.head()?.verified == Some(found.incarnation);
         match found.attempt(attempt)? {
             Some(_) if !is_verified => Err(CatalogError::NoQuorum),
+            Some(open) if open.renewed_in != found.era()? => Err(CatalogError::Unreachable(
+                "it has restarted since the attempt's coordinator last reached it".into(),
+            )),
             open => Ok(open.map(|open| open.fenced)),
         }
     }

@@ -1,5 +1,7 @@
 //! The loop of reading, changing and swapping that every rule goes through.
 
+use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -17,9 +19,12 @@ use crate::{CatalogError, Selector, Swap, Version};
 
 /// A state of the catalog that the servers must confirm before a rule's result is used.
 pub(super) struct Unconfirmed {
-    head: Head,
-    written: Vec<String>,
-    needs: Copies,
+    pub head: Head,
+    /// The keys that the rule has written.
+    pub written: Vec<String>,
+    pub needs: Copies,
+    /// See [`Transaction::denies_checkpoint`].
+    pub denies_checkpoint: bool,
 }
 
 fn record_of(claim: Claim) -> LogEntry {
@@ -69,11 +74,19 @@ impl Ledger {
         rule: impl FnMut(&mut Transaction) -> Result<T, CatalogError>,
         limit: impl Fn(&T) -> Option<Duration>,
     ) -> Option<Result<T, CatalogError>> {
-        let (result, Unconfirmed { head, written, needs }) = match self.swap_by(keys, rule).await {
+        let (result, unconfirmed) = match self.swap_by(keys, rule).await {
             Ok((result, Some(unconfirmed))) => (result, unconfirmed),
             other => return Some(other.map(|(result, _)| result)),
         };
-        let confirmed = self.confirm(&head, written, needs, keys);
+        // On the heap, since nearly every caller's future contains this one, and some live on a thread's stack.
+        let confirmed = Box::pin(async {
+            tokio::select! {
+                biased;
+                confirmed = self.confirm(unconfirmed, keys) => confirmed,
+                // A server that holds a vote may take longer than a lease to answer.
+                never = self.keep_renewing(), if self.deciding.is_some() => match never {},
+            }
+        });
         let confirmed = match limit(&result) {
             Some(limit) => self.host.timeout(limit, confirmed).await?,
             None => confirmed.await,
@@ -128,7 +141,7 @@ impl Ledger {
                 self.append(&mut transaction, &mut head, entry);
                 guarded.push(Key::head().into());
             }
-            let incarnation = transaction.incarnation;
+            let Transaction { incarnation, denies_checkpoint, .. } = transaction;
             let is_verified = head.verified == Some(incarnation);
             let swap = transaction.into_swap(&guarded);
             if !is_verified && !swap.write.is_empty() {
@@ -144,11 +157,14 @@ impl Ledger {
                 return Err(CatalogError::Outdated(why));
             }
             if swap.write.is_empty() || self.catalog.swap(&swap).await? {
-                return Ok((result, needs.map(|needs| Unconfirmed { head, written, needs })));
+                return Ok((
+                    result,
+                    needs.map(|needs| Unconfirmed { head, written, needs, denies_checkpoint }),
+                ));
             }
             let took = self.host.now() - began;
             // Between two tries, since a renewal beside one would make it lose.
-            if self.host.now() >= renewed_at + timeouts::LOSING_RENEWAL {
+            if self.host.now() >= renewed_at + timeouts::DECIDING_RENEWAL {
                 self.renew_while_deciding().await?;
                 renewed_at = self.host.now();
             }
@@ -166,13 +182,20 @@ impl Ledger {
         }
     }
 
+    async fn keep_renewing(&self) -> Infallible {
+        loop {
+            self.host.sleep(timeouts::DECIDING_RENEWAL).await;
+            self.renew_while_deciding().await.ok();
+        }
+    }
+
     /// Renews the lease of the attempt whose outcome is being recorded, if there is one. That is no
     /// logged change, so it is in no race with other jobs.
     async fn renew_while_deciding(&self) -> Result<(), CatalogError> {
         let Some(id) = self.deciding else { return Ok(()) };
         let keys = [Key::open(id.run).into()];
         let mut transaction = self.read_if_current(&keys).await?;
-        if transaction.renew_lease(id)?.is_some() {
+        if self.own.renew(&mut transaction, id, &BTreeSet::new())? {
             self.catalog.swap(&transaction.into_swap(&keys)).await?;
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! The checkpoints that a server's copy of the catalog names.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sheaf_core::catalog_log::Changes;
 use sheaf_core::codec::scramble;
@@ -23,15 +23,30 @@ struct Named {
     manifest: Option<ObjectId>,
 }
 
+/// The files in a `copy` whose records can be read, without the drafts.
+fn files_in(copy: &Changes) -> impl Iterator<Item = (FileName, File)> {
+    copy.records.iter().filter_map(|(key, stored)| {
+        let name = file_of(key).filter(|name| name.draft_owner().is_none())?;
+        Some((name, File::decode(value_of(key, stored.as_ref()?).ok()?).ok()?))
+    })
+}
+
 impl CopyCheckpoints {
+    /// Every attempt whose objects a checkpoint in `copy` needs.
+    pub fn writers_in(copy: &Changes) -> BTreeSet<AttemptId> {
+        let mut writers = BTreeSet::new();
+        for kept in files_in(copy).flat_map(|(_, record)| record.checkpoints) {
+            writers.extend(kept.root.parts.iter().map(|part| part.object.attempt));
+            writers.extend(&kept.root.attempts);
+        }
+        writers
+    }
+
     /// The checkpoints in the records of `copy`.
     pub fn of(copy: &Changes) -> Self {
         let mut found = BTreeMap::new();
-        for (key, stored) in &copy.records {
-            let name = file_of(key).filter(|name| name.draft_owner().is_none());
-            let Some((name, stored)) = name.zip(stored.as_ref()) else { continue };
-            let record = value_of(key, stored).ok().and_then(|value| File::decode(value).ok());
-            for kept in record.unwrap_or_default().checkpoints {
+        for (name, record) in files_in(copy) {
+            for kept in record.checkpoints {
                 let manifest = kept.root.parts.first().map(|part| part.object);
                 found.insert(
                     kept.attempt,
@@ -40,6 +55,11 @@ impl CopyCheckpoints {
             }
         }
         Self(found)
+    }
+
+    /// Whether `changes` have the record of any file but a draft.
+    pub fn may_change_by(changes: &Changes) -> bool {
+        changes.records.keys().filter_map(|key| file_of(key)).any(|it| it.draft_owner().is_none())
     }
 
     /// Whether every one is still kept after `changes`, in the same objects. One that has been

@@ -59,20 +59,26 @@ impl Ledger {
         Ok(is_split.then(|| "its members disagree on the version of some record".into()))
     }
 
-    /// Fails while the members of this `incarnation` differ in the head's version. Only some of them would
+    /// Fails while the members of this `incarnation` differ in the head. Only some of them would
     /// apply a swap, and the servers would then copy two histories.
     pub(super) async fn require_one_head(&self, incarnation: u64) -> Result<(), CatalogError> {
         if *self.agreed_in.lock() == Some(incarnation) {
             return Ok(());
         }
+        self.compare_heads().await?;
+        *self.agreed_in.lock() = Some(incarnation);
+        Ok(())
+    }
+
+    /// As [`Self::require_one_head`], even if the members have agreed before.
+    pub(super) async fn compare_heads(&self) -> Result<(), CatalogError> {
         let head = agreement::compared();
-        let read = async || self.catalog.read_from_each(&head).await.map(agreement::versions_in);
+        let read = async || self.catalog.read_from_each(&head).await.map(agreement::without_rot);
         let first = read().await?;
         if !agreement::agree(&first) && agreement::are_split(&first, &read().await?) {
             let why = "its members differ. Once all three run, the damaged one is replaced";
             return Err(CatalogError::Unreachable(why.into()));
         }
-        *self.agreed_in.lock() = Some(incarnation);
         Ok(())
     }
 

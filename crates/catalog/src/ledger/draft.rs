@@ -10,12 +10,13 @@ use sheaf_core::draft::{
     DraftBase, DraftRecord, DraftStart, FIRST_REVISION, JobDraft, Revision, Stage, Writers,
     given_up,
 };
+use sheaf_core::numbers::is_out_of_service;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, Purpose};
 use sheaf_core::{AttemptId, FileName, Outcome, RunId, SheafError};
 
 use super::Ledger;
-use super::outcomes::interrupted;
+use super::outcomes::{interrupted, rule_out_lost_commit};
 use super::transaction::Transaction;
 use crate::keys::{Key, keys_of};
 use crate::{CatalogError, Selector};
@@ -66,6 +67,7 @@ impl Ledger {
                 }
             }
             let real = transaction.get(&Key::file(start.real))?.unwrap_or_default();
+            transaction.denies_checkpoint = real.checkpoints.is_empty();
             let mut found = record_of(transaction, shared)?;
             if checks_members {
                 end_unless_all_open(transaction, &mut found)?;
@@ -294,6 +296,10 @@ impl Ledger {
             // Only the owner asks for the outcome, so a refusal need not be recorded and copied.
             if !may_have_committed {
                 transaction.needs = Some(Copies::Quorum);
+                return Ok(outcome);
+            }
+            if is_open && outcome.as_ref().is_err_and(is_out_of_service) {
+                rule_out_lost_commit(transaction);
                 return Ok(outcome);
             }
             first_fitted_in.get_or_init(|| era);

@@ -1,5 +1,7 @@
 //! Reading the records of files, and removing them or their newest checkpoints.
 
+use std::num::NonZero;
+
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::File;
 use sheaf_core::{Checkpoint, FileName, SheafError};
@@ -13,7 +15,9 @@ impl Ledger {
     pub async fn file(&self, name: &FileName) -> Result<File, CatalogError> {
         self.try_change(&[Key::file(name).into()], |transaction| {
             transaction.needs = Some(Copies::Quorum);
-            Ok(transaction.get(&Key::file(name))?.unwrap_or_default())
+            let file = transaction.get(&Key::file(name))?;
+            transaction.denies_checkpoint = file.is_none();
+            Ok(file.unwrap_or_default())
         })
         .await
     }
@@ -32,6 +36,22 @@ impl Ledger {
             let is_verified = transaction.head()?.verified == Some(transaction.incarnation);
             transaction.needs = (!is_verified).then_some(Copies::Quorum);
             Ok(given.among(transaction.values.keys().filter_map(|key| file_of(key))))
+        })
+        .await
+    }
+
+    /// Gives a file its own number of checkpoints to `keep`. Says whether there is such a file.
+    pub async fn set_keep(
+        &self,
+        name: &FileName,
+        keep: NonZero<u32>,
+    ) -> Result<bool, CatalogError> {
+        self.try_change(&[Key::file(name).into()], |transaction| {
+            transaction.needs = Some(Copies::Durable);
+            let Some(mut file) = transaction.get(&Key::file(name))? else { return Ok(false) };
+            file.set_keep(keep);
+            transaction.put_file(name, &file);
+            Ok(true)
         })
         .await
     }

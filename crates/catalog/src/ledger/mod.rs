@@ -22,7 +22,9 @@ mod damage;
 mod draft;
 mod feed;
 mod files;
+mod numbers;
 mod outcomes;
+mod own_attempts;
 mod proposing;
 mod recovery;
 mod replication;
@@ -47,7 +49,9 @@ use sheaf_net::Host;
 pub use self::attempts::Opened;
 pub use self::copy_checkpoints::CopyCheckpoints;
 pub use self::feed::CopyUpdate;
+pub use self::numbers::Strangers;
 pub use self::outcomes::Recollection;
+use self::own_attempts::OwnAttempts;
 use self::proposing::Proposer;
 pub use self::proposing::Ranks;
 pub use self::recovery::Recovery;
@@ -70,6 +74,8 @@ pub struct Ledger {
     agreed_in: Arc<Mutex<Option<u64>>>,
     /// Held while a large catalog is read whole, which takes twice its size.
     reading_whole: Arc<futures::lock::Mutex<()>>,
+    /// The attempts that this process has opened.
+    own: Arc<OwnAttempts>,
     /// Present if this process coordinates a job.
     proposer: Option<Arc<Proposer>>,
     /// The attempt whose outcome is being recorded, if one is. Nothing else renews its lease then.
@@ -90,6 +96,7 @@ impl Ledger {
             seen_durable: Arc::default(),
             agreed_in: Arc::default(),
             reading_whole: Arc::default(),
+            own: Arc::default(),
             proposer: None,
             deciding: None,
             confirmers: Arc::default(),

@@ -1,5 +1,6 @@
 //! Giving a call its one outcome: by a commit, by an error, or by declaring its run lost.
 
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -43,6 +44,15 @@ pub struct Recollection {
     pub warned_in: Option<u64>,
     /// See [`Attendance::only_proposed_in`](sheaf_core::tree::Attendance::only_proposed_in).
     pub only_proposed_in: Option<u64>,
+}
+
+/// For a commit that an earlier incarnation of the catalog may have applied, and that is to be made again with
+/// other parts. Once this change is durable, no recovery can bring the first one back. A recorded refusal would
+/// do the same, but would end the attempt.
+pub(super) fn rule_out_lost_commit(transaction: &mut Transaction) {
+    transaction.log();
+    transaction.needs = Some(Copies::Durable);
+    transaction.may_have_committed = true;
 }
 
 impl Ledger {
@@ -122,6 +132,13 @@ impl Ledger {
                 is_unrecorded.store(true, SeqCst);
                 return Ok(outcome);
             }
+            if outcome.as_ref().is_err_and(is_out_of_service) {
+                rule_out_lost_commit(transaction);
+                // The attempt stays open, and waits for a quorum for as long as that takes.
+                self.own.renew(transaction, id, &BTreeSet::new())?;
+                is_unrecorded.store(true, SeqCst);
+                return Ok(outcome);
+            }
             first_fitted_in.get_or_init(|| era);
             if outcome.is_ok() && after != before {
                 transaction.put_file(file, &after);
@@ -131,7 +148,7 @@ impl Ledger {
         let confirm_refusal = |transaction: &mut Transaction| {
             transaction.needs = Some(Copies::Quorum);
             // Nothing else renews it during a commit, and a quorum may be awaited for longer.
-            transaction.renew_lease(id)?;
+            self.own.renew(transaction, id, &BTreeSet::new())?;
             Ok(applied(transaction)?.1)
         };
         loop {
@@ -140,7 +157,8 @@ impl Ledger {
                 return outcome;
             }
             // This succeeds only if the file has changed again, and the commit now fits.
-            if let Err(refusal) = self.change_or_refuse(&keys, confirm_refusal).await {
+            let deciding = Self { deciding: Some(id), ..self.clone() };
+            if let Err(refusal) = deciding.change_or_refuse(&keys, confirm_refusal).await {
                 if is_out_of_service(&refusal) {
                     return Err(refusal);
                 }
@@ -257,15 +275,19 @@ mod tests {
     use std::time::Duration;
 
     use async_trait::async_trait;
-    use sheaf_core::catalog_log::{LogPosition, Policy};
+    use sheaf_core::catalog_log::{Policy, Replication};
     use sheaf_core::message::server::Replicate;
+    use sheaf_core::records::Purpose;
+    use sheaf_core::{Checkpoint, Cluster, Report, ServerId};
     use sheaf_net::Host;
     use sheaf_net::testing::TestMachine;
 
     use super::*;
     use crate::{MemoryCatalog, Replicas};
 
-    struct NoQuorum;
+    /// Servers that take so long to refuse.
+    #[derive(Default)]
+    struct NoQuorum(Duration);
 
     #[async_trait]
     impl Replicas for NoQuorum {
@@ -279,8 +301,55 @@ mod tests {
             _: Option<&Policy>,
             _: Copies,
             _: Duration,
-        ) -> (Copies, Vec<LogPosition>) {
-            (Copies::Few, Vec::new())
+        ) -> Replication {
+            tokio::time::sleep(self.0).await;
+            Replication::default()
+        }
+    }
+
+    /// A commit waits for a quorum. The catalog then loses it, and a confirmer loses its number.
+    #[tokio::test(start_paused = true)]
+    async fn a_commit_whose_confirmer_awaits_a_vote_keeps_its_lease() {
+        const LEASE: Duration = Duration::from_secs(30);
+        for refusal_takes in [Duration::ZERO, 2 * LEASE] {
+            let host = Host::new(TestMachine::new(1));
+            let ledger = Ledger::new(&host, Arc::new(MemoryCatalog::default()));
+            let id = AttemptId { run: RunId(1), call: Call(1) };
+            let file = FileName::new("f").unwrap();
+            let cluster = Cluster { id: "cluster".into(), ..sheaf_core::testing::cluster(3, 0) };
+            let mut policy = Policy::of(&cluster);
+            policy.give_number(ServerId(0), &Default::default());
+            ledger.change_policy(|_| Some(policy.clone())).await.unwrap();
+            let begin = async || {
+                ledger.start_run("job", id.run, None).await.unwrap();
+                ledger.open(id, &file, Purpose::Save(Checkpoint(1)), LEASE).await.unwrap();
+            };
+            begin().await;
+
+            let waiting = ledger.replicated_to(Arc::new(NoQuorum(refusal_takes)), LEASE / 30);
+            let waiting = waiting.counting_on(&[(ServerId(0), Default::default())].into());
+            let lose_number = |transaction: &mut Transaction| {
+                let policy = Some(Policy::of(&cluster));
+                transaction.put(&Key::head(), &Head { recovery: 1, policy, ..transaction.head()? });
+                Ok(())
+            };
+            let watch = async {
+                ledger.forget_run("job", id.run).await.unwrap();
+                begin().await;
+                ledger.try_change(&[Key::head().into()], lose_number).await.unwrap();
+                host.sleep(refusal_takes + LEASE).await;
+                let renewals = async || ledger.open_attempts().await.unwrap()[0].renewals;
+                for _ in 0..10 {
+                    let before = renewals().await;
+                    host.sleep(LEASE / 2).await;
+                    assert!(renewals().await > before);
+                }
+            };
+            tokio::select! {
+                biased;
+                outcome = waiting.commit(id, &file, |_, _| Ok(Report::default())) => panic!("{outcome:?}"),
+                () = watch => {}
+            }
         }
     }
 
@@ -291,7 +360,7 @@ mod tests {
         let ledger = Ledger::new(&host, Arc::new(MemoryCatalog::default()));
         let id = AttemptId { run: RunId(1), call: Call(1) };
         ledger.start_run("job", id.run, None).await.unwrap();
-        let ledger = ledger.replicated_to(Arc::new(NoQuorum), Duration::from_secs(4));
+        let ledger = ledger.replicated_to(Arc::new(NoQuorum::default()), Duration::from_secs(4));
         ledger.learn_outcome(id, "rank 0 died", &recall).await.is_ok()
     }
 

@@ -208,7 +208,7 @@ impl Ledger {
         };
         self.swap_by(&[], log_nothing).await?;
         let head = self.read_if_current(&[]).await?.head()?;
-        Ok(self.replicate(&head, Vec::new(), Copies::Few).await? == Copies::Durable)
+        Ok(self.replicate(&head, Vec::new(), Copies::Few).await?.copies == Copies::Durable)
     }
 }
 

@@ -47,7 +47,7 @@ impl Ledger {
         self.require_one_head(found.incarnation).await?;
         let head = found.head()?;
         head.require_cluster(cluster).map_err(CatalogError::Foreign)?;
-        // Nothing shows that records without checksums are undamaged.
+        // Nobody uses an earlier build's catalog, and its records may have no checksums.
         if head.outdated.is_some()
             || found.is_of_earlier_build()
             || self.find_lost_record().await?.is_some()
@@ -172,11 +172,13 @@ impl Recovery<'_> {
         let recovery = self.ledger.host.random();
         let restored = self.ledger.read(&[Key::all_files(), Key::all_runs()]).await?;
         self.step(|transaction| {
-            for (index, nonce) in history.changes() {
+            for LogPosition { index, nonce, .. } in history.changes() {
                 transaction.put(&Key::log(index), &LogEntry { nonce, ..LogEntry::default() });
             }
             let (policy, verified) = (policy.clone(), Some(incarnation));
             let mut head = Head { position, trimmed, verified, policy, ..Head::default() };
+            head.ancestry.clone_from(&history.ancestry);
+            head.ancestry.leave(history.position());
             head.recovery = recovery;
             head.aside_mark = recovery;
             head.tally = Some(restored.tally_of_files());

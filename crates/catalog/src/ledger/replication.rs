@@ -8,24 +8,33 @@
 //!
 //! A verified catalog has lost nothing, but may still. So every answer passes [`Ledger::confirm`],
 //! which lets none rest on a change to a file unless that change is durable.
+//!
+//! It may also have been replaced by another while it ran on. Only servers can tell, so nothing is
+//! said about a file unless one answers, and no checkpoint is denied unless a quorum
+//! answers or still follows the catalog.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use sheaf_core::catalog_log::{Head, KEPT_CHANGES, LogEntry, LogPosition, Policy};
+use sheaf_core::catalog_log::{Head, KEPT_CHANGES, LogEntry, LogPosition, Policy, Replication};
 use sheaf_core::message::server::Replicate;
 use sheaf_core::quorum::Copies;
 use sheaf_core::timeouts;
 use sheaf_net::InjectedBug;
 
 use super::Ledger;
+use super::change::Unconfirmed;
 use super::transaction::Transaction;
 use crate::keys::{FILES, Key, file_of};
 use crate::{CatalogError, Selector};
 
 /// How often a caller that reaches too few servers asks whether the catalog knows of more copies.
 const POLLS: u32 = 8;
+
+/// A mere restart begins a new generation too, if some server does not answer at that moment.
+const NEW_GENERATION: &str = "it was restarted, restored or recovered just now";
 
 /// The servers that keep copies of the catalog.
 #[async_trait]
@@ -34,16 +43,15 @@ pub trait Replicas: Send + Sync {
     fn cluster(&self) -> &str;
 
     /// Sends `request` to all of them, and waits until it is durable or all that can have answered.
-    /// Once `limit` has passed, the `needed` copies will do. Also says where the copies are that
-    /// have gone further and, if there is no quorum, those whose servers answer but did not
-    /// confirm. Quorums are those of the catalog's `policy`, if it has one yet.
+    /// Once `limit` has passed, the `needed` copies will do. Quorums are those of the catalog's
+    /// `policy`, if it has one yet.
     async fn replicate(
         &self,
         request: Replicate,
         policy: Option<&Policy>,
         needed: Copies,
         limit: Duration,
-    ) -> (Copies, Vec<LogPosition>);
+    ) -> Replication;
 }
 
 impl Ledger {
@@ -59,28 +67,43 @@ impl Ledger {
         self.replicated_to(replicas.clone(), timeouts::repeated_replication(*limit))
     }
 
-    /// Succeeds if an answer may be given that rests on the records which were `read` in the state
-    /// that ends in `head`. The rule that made it has `written` some keys, and `needs` these copies.
+    /// Succeeds if an answer may be given that rests on the records which were `read` in this `state`.
     pub(super) async fn confirm(
         &self,
-        head: &Head,
-        written: Vec<String>,
-        needs: Copies,
+        state: Unconfirmed,
         read: &[Selector],
     ) -> Result<(), CatalogError> {
+        let Unconfirmed { head, written, needs, denies_checkpoint } = state;
         let has_changed_file = written.iter().any(|key| file_of(key).is_some());
-        let copies = self.replicate(head, written, needs).await?;
+        let replication = self.replicate(&head, written, needs).await?;
         let is_tiny = head.policy.as_ref().is_some_and(Policy::reads_with_fewer_than_it_commits);
-        match (needs, copies) {
+        match (needs, replication.copies) {
             // One lost server would leave a reader unable to tell that this was reported.
             (_, Copies::Durable) if has_changed_file && is_tiny && self.replicas.is_some() => {
                 self.record_durable(head.position, 0).await
             }
             (Copies::Quorum, Copies::Few | Copies::Quorum) => {
-                self.require_durable_files(head.position, read).await
+                let witnesses = replication.witnesses();
+                self.require_durable_files(head.position, read, !witnesses.is_empty()).await?;
+                let are_few = |it: Policy| it.quorums().copies(&witnesses) == Copies::Few;
+                match denies_checkpoint && head.policy.is_some_and(are_few) {
+                    true => self.require_followers().await,
+                    false => Ok(()),
+                }
             }
             _ => Ok(()),
         }
+    }
+
+    /// Succeeds if a quorum follows this catalog now, even one that this process cannot reach. A new
+    /// change shows that, once maintenance has recorded it as durable.
+    async fn require_followers(&self) -> Result<(), CatalogError> {
+        let log = |transaction: &mut Transaction| {
+            transaction.log();
+            Ok(())
+        };
+        self.swap_by(&[], log).await?;
+        self.require_durable().await
     }
 
     /// Has the servers copy the state that ends in `head`, in which `keys` changed last. Fails if
@@ -90,31 +113,32 @@ impl Ledger {
         head: &Head,
         keys: Vec<String>,
         needed: Copies,
-    ) -> Result<Copies, CatalogError> {
+    ) -> Result<Replication, CatalogError> {
         let replicas =
             self.replicas.as_ref().filter(|_| !self.host.has_bug(InjectedBug::NoReplication));
-        let Some((replicas, limit)) = replicas else { return Ok(Copies::Durable) };
+        let Some((replicas, limit)) = replicas else {
+            return Ok(Replication { copies: Copies::Durable, ..Replication::default() });
+        };
         head.require_cluster(replicas.cluster()).map_err(CatalogError::Foreign)?;
         let position = head.position;
         let is_own_change = !keys.is_empty();
         let request = Replicate { position, keys };
         // A verified catalog is as good as a quorum, so only durability is worth a long wait.
         let awaited = if needed == Copies::Durable { needed } else { Copies::Few };
-        let (copies, others) =
-            replicas.replicate(request, head.policy.as_ref(), awaited, *limit).await;
-        if copies == Copies::Durable {
+        let replication = replicas.replicate(request, head.policy.as_ref(), awaited, *limit).await;
+        if replication.copies == Copies::Durable {
             *self.seen_durable.lock() = position;
         }
-        if copies >= needed.max(Copies::Quorum) {
+        if replication.copies >= needed.max(Copies::Quorum) {
             // If a copy has taken this catalog's place, the servers have changes that it lacks.
-            if !is_own_change && !others.is_empty() {
-                self.check_against(position, &others).await?;
+            if !is_own_change && !replication.others.is_empty() {
+                self.check_against(position, &replication).await?;
             }
-            return Ok(copies);
+            return Ok(replication);
         }
         // This process may be cut off from servers that have their copies all the same.
         for _ in 0..POLLS {
-            let now = self.check_against(position, &others).await?;
+            let now = self.check_against(position, &replication).await?;
             let is_enough = match needed {
                 Copies::Few => true,
                 _ if now.verified != Some(self.incarnation().await?) => false,
@@ -122,32 +146,44 @@ impl Ledger {
                 Copies::Durable => now.copied >= position.index,
             };
             if is_enough {
-                return Ok(copies);
+                return Ok(replication);
             }
             self.host.sleep(*limit / POLLS).await;
         }
         Err(CatalogError::NoQuorum)
     }
 
-    /// Checks that the catalog still includes `ours`, and all that the `others` have. So a server
+    /// Checks that the catalog still includes `ours`, and all that the servers have. So a server
     /// that cannot reach the catalog still exposes a rollback, through this process. A server that
     /// this process cannot reach does so by marking the catalog itself.
     async fn check_against(
         &self,
         ours: LogPosition,
-        others: &[LogPosition],
+        replication: &Replication,
     ) -> Result<Head, CatalogError> {
-        let found = self.read_if_current(&Key::log_at(&[&[ours], others].concat())).await?;
+        let positions = Vec::from_iter(replication.others.values().copied().chain([ours]));
+        let found = self.read_if_current(&Key::log_at(&positions)).await?;
         if found.head()?.position.generation != ours.generation || !found.continues(ours)? {
-            return Err(CatalogError::Unreachable("it was restored or recovered just now".into()));
+            return Err(CatalogError::Unreachable(NEW_GENERATION.into()));
         }
-        for &other in others {
-            if !found.continues(other)? {
-                let why = format!("it lacks change {}, which a server has", other.index);
-                return Err(CatalogError::Outdated(why));
-            }
+        let (head, mut objectors) = (found.head()?, BTreeSet::new());
+        for (server, position) in &replication.others {
+            objectors.extend((!found.continues(*position)?).then_some(*server));
         }
-        found.head()
+        let Some(theirs) = objectors.first().map(|it| replication.others[it]) else {
+            return Ok(head);
+        };
+        // One member that has rotted lacks changes too, until it is replaced.
+        self.compare_heads().await?;
+        let why = format!("it lacks change {}, which a server has", theirs.index);
+        // Its own servers never mark it if they follow another now, and callers that ask none must learn of
+        // it too. A few, or those in a wrong cluster file, could stop the right catalog.
+        let own = &objectors - &replication.elsewhere;
+        if let Some(policy) = head.policy.filter(|it| it.quorums().copies(&own) == Copies::Durable)
+        {
+            self.mark_outdated(&policy.cluster, theirs, &why).await?;
+        }
+        Err(CatalogError::Outdated(why))
     }
 
     /// Fails unless the catalog shows that the files which were `read` at `ours` have not changed
@@ -157,6 +193,7 @@ impl Ledger {
         &self,
         ours: LogPosition,
         read: &[Selector],
+        has_witnesses: bool,
     ) -> Result<(), CatalogError> {
         let is_listing = read.contains(&Key::all_files());
         let was_read = |key: &String| {
@@ -167,9 +204,12 @@ impl Ledger {
         if !is_listing && !read.iter().any(is_file) {
             return Ok(());
         }
+        if !has_witnesses {
+            return Err(CatalogError::NoQuorum);
+        }
         let found = self.read_if_current(&[Key::all_log()]).await?;
         if !found.has_passed(ours)? {
-            return Err(CatalogError::Unreachable("it was restored or recovered just now".into()));
+            return Err(CatalogError::Unreachable(NEW_GENERATION.into()));
         }
         let is_at_stake = |key: &String| key == FILES || was_read(key);
         for index in found.head()?.copied + 1..=ours.index {
@@ -179,6 +219,11 @@ impl Ledger {
             }
         }
         Ok(())
+    }
+
+    /// Whether this very catalog, in its present generation, has been at `position`.
+    pub async fn has_passed(&self, position: LogPosition) -> Result<bool, CatalogError> {
+        self.read_if_current(&Key::log_at(&[position])).await?.has_passed(position)
     }
 
     /// Succeeds if all that the catalog has now is durable.
@@ -209,7 +254,7 @@ impl Ledger {
         why: &str,
     ) -> Result<bool, CatalogError> {
         let keys = [Key::head().into(), Key::log(position.index).into()];
-        self.try_change(&keys, |transaction| {
+        let rule = |transaction: &mut Transaction| {
             let head = transaction.head()?;
             let is_outdated =
                 head.require_cluster(cluster).is_ok() && !transaction.continues(position)?;
@@ -217,8 +262,8 @@ impl Ledger {
                 transaction.put(&Key::head(), &Head { outdated: Some(why.to_owned()), ..head });
             }
             Ok(is_outdated)
-        })
-        .await
+        };
+        Ok(self.swap_by(&keys, rule).await?.0)
     }
 
     /// Records how far the log is durable, for callers that cannot reach the servers. Also removes

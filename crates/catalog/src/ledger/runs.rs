@@ -75,6 +75,7 @@ impl Ledger {
 
     /// Forgets a run. None of its ranks may ask for an outcome again.
     pub async fn forget_run(&self, job: &str, run: RunId) -> Result<(), CatalogError> {
+        self.own.forget(run);
         let keys = [Key::run(run).into(), Key::open(run).into(), Key::job(job).into()];
         self.try_change(&keys, |transaction| Self::forget(transaction, job, run)).await
     }

@@ -55,7 +55,7 @@ impl Ledger {
             return Ok(());
         }
         let mut answers = ask_servers().await;
-        answers.retain(|_, answer| answer.listed == *wanted);
+        answers.retain(|id, it| it.listed == *wanted && policy.counts_on(*id, &it.identity));
         let in_favour = answers.keys().chain(given_up).copied().collect();
         let begin =
             |now: Option<Policy>| now.map(|now| now.changed_to(wanted, &in_favour).unwrap_or(now));
@@ -104,15 +104,27 @@ impl Ledger {
         Ok(outcome.and_then(|report| policy.require_in_service(&self.confirmers).map(|()| report)))
     }
 
+    /// The record of the maintenance owner, if there has been one.
+    pub async fn maintenance_owner(&self) -> Result<Option<MaintenanceOwner>, CatalogError> {
+        let found = self.read_if_current(&[Key::maintenance_owner().into()]).await?;
+        found.get(&Key::maintenance_owner())
+    }
+
     /// Makes `server` the maintenance owner, or renews its record. Another server is replaced only
     /// if its record still equals `lapsed`. Gives the record as it then is.
+    ///
+    /// A server outside the list changes no record. Renewals keep [others](sheaf_core::numbers::Vote::GrantedIfAlone)
+    /// from their numbers, and it has no vote by which to let them in.
     pub async fn claim_maintenance(
         &self,
         server: ServerId,
         lapsed: Option<MaintenanceOwner>,
     ) -> Result<MaintenanceOwner, CatalogError> {
         self.try_change(&[Key::maintenance_owner().into()], |transaction| {
+            let policy = transaction.head()?.policy;
+            let has_vote = policy.is_none_or(|policy| policy.lists(server));
             let owner = match transaction.get(&Key::maintenance_owner())? {
+                Some(owner) if !has_vote => owner,
                 Some(owner) if owner.server != server && Some(owner) != lapsed => owner,
                 owner => MaintenanceOwner {
                     server,

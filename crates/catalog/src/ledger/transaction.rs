@@ -7,7 +7,7 @@ use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, KeptCheckpoint, OpenAttempt, Purpose, Run, RunOutcomes};
 use sheaf_core::tally::{RecordSize, Tally, record_bytes};
 use sheaf_core::{AttemptId, FileName, Outcome, RunId};
-use sheaf_format::{Stored, checked};
+use sheaf_format::{Stored, checked, version_of};
 
 use super::damage::{tally_of, value_of};
 use crate::keys::{FILES, Key, OPEN, RUNS, is_replicated};
@@ -33,6 +33,8 @@ pub(super) struct Transaction {
     pub may_have_committed: bool,
     /// Whether the result rests on the absence of a run's record, which needs a quorum.
     pub misses_run: bool,
+    /// Whether the result says that a checkpoint is not there, from which a model may start afresh.
+    pub denies_checkpoint: bool,
 }
 
 fn unreadable(key: &str) -> CatalogError {
@@ -64,6 +66,7 @@ impl Transaction {
             needs: None,
             may_have_committed: false,
             misses_run: false,
+            denies_checkpoint: false,
         }
     }
 
@@ -123,8 +126,15 @@ impl Transaction {
     }
 
     /// Whether the head has no checksum.
-    pub fn is_of_earlier_build(&self) -> bool {
+    pub fn lacks_checksums(&self) -> bool {
         self.values.get(&Key::head().0).is_some_and(|stored| checked::is_bare(stored))
+    }
+
+    /// Whether an earlier build has written the head, and so can still use the catalog.
+    pub fn is_of_earlier_build(&self) -> bool {
+        let key = Key::head().0;
+        let head = self.values.get(&key).and_then(|stored| value_of(&key, stored).ok());
+        self.lacks_checksums() || head.and_then(version_of).is_some_and(|it| it < Head::VERSION)
     }
 
     /// The incarnation, as roll calls count them. A recovery loses every outcome that has no copies,
@@ -174,15 +184,6 @@ impl Transaction {
     /// The record of this very attempt, if it is open.
     pub fn attempt(&self, id: AttemptId) -> Result<Option<OpenAttempt>, CatalogError> {
         Ok(self.get(&Key::open(id.run))?.filter(|open| open.id == id))
-    }
-
-    /// Renews the lease of this very attempt, if it is open, and gives its record.
-    pub fn renew_lease(&mut self, id: AttemptId) -> Result<Option<OpenAttempt>, CatalogError> {
-        let Some(mut open) = self.attempt(id)? else { return Ok(None) };
-        open.renewals = open.renewals.wrapping_add(1);
-        open.renewed_in = self.era()?;
-        self.put(&Key::open(id.run), &open);
-        Ok(Some(open))
     }
 
     /// A checkpoint that was `held`, with any repair since, if it is still kept.

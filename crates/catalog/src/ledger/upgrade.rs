@@ -1,11 +1,12 @@
-//! Taking over a catalog that an earlier build has written, whose records have no checksums.
+//! Taking over a catalog that an earlier build has written.
 //!
 //! Clients talk to etcd directly, so no protocol version keeps them from the catalog of a cluster
-//! that still runs that build, and one record with a checksum would stop that cluster. So nobody uses
-//! a catalog whose head has none, until enough servers show that the cluster has been upgraded.
+//! that still runs that build, and one write of the head would stop that cluster. So nobody uses
+//! a catalog whose head has an earlier version, until enough servers show that the cluster has been upgraded.
 //!
-//! One of them then gives the records their checksums, and the head last. That changes no value and
-//! is not logged. Any server can go on from where another has stopped.
+//! One of them then gives checksums to the records that have none, and last rewrites the head, which
+//! shuts earlier builds out. That changes no value and is not logged. Any server can go on from
+//! where another has stopped.
 
 use std::collections::BTreeSet;
 
@@ -35,11 +36,33 @@ impl Ledger {
         upgraded: &BTreeSet<ServerId>,
     ) -> Result<(), CatalogError> {
         // Every server asks again and again during an upgrade, so only the head is read at first.
-        let head = self.read(&[]).await?.head()?;
+        let mut found = self.read(&[]).await?;
+        let head = found.head()?;
         head.require_cluster(cluster).map_err(CatalogError::Foreign)?;
-        if head.policy.is_some_and(|policy| policy.quorums().copies(upgraded) < Copies::Quorum) {
+        if head
+            .policy
+            .as_ref()
+            .is_some_and(|policy| policy.quorums().copies(upgraded) < Copies::Quorum)
+        {
             return Err(CatalogError::NoQuorum);
         }
+        if !found.is_of_earlier_build() {
+            return Ok(());
+        }
+        if found.lacks_checksums() {
+            self.rewrite_all().await?;
+        } else {
+            // Each member judges the swap by its own version of the head.
+            self.require_one_head(found.incarnation).await?;
+            found.put(&Key::head(), &head);
+            self.swap_or_yield(found.into_swap(&[Key::head().into()])).await?;
+        }
+        tracing::info!("took over the catalog of an earlier version");
+        Ok(())
+    }
+
+    /// Gives every record its checksum, and the head last.
+    async fn rewrite_all(&self) -> Result<(), CatalogError> {
         let mut items = self.read_agreed().await?;
         let head_key = Key::head().0;
         let is_bare_head = |item: &Item| item.key == head_key && checked::is_bare(&item.value);
@@ -55,9 +78,7 @@ impl Ledger {
         let head = Head { tally, run_bytes: Some(found.run_bytes()), ..found.head()? };
         let stored = checked::wrap(&head_key, &head.encode());
         let expect = vec![(head_key.clone(), head_version)];
-        self.swap_or_yield(Swap { expect, write: vec![(head_key, Some(stored))] }).await?;
-        tracing::info!("took over the catalog of an earlier version");
-        Ok(())
+        self.swap_or_yield(Swap { expect, write: vec![(head_key, Some(stored))] }).await
     }
 
     /// The lasting records, as two members give them alike. One member's word would not do: a checksum

@@ -38,12 +38,15 @@ impl Ledger {
         if head.verified == Some(incarnation) {
             return Ok(());
         }
-        let answers = tokio::select! {
+        let mut answers = tokio::select! {
             biased;
             answers = ask_servers() => answers,
             () = self.until_verified(incarnation) => return Ok(()),
         };
         let policy = head.policy.unwrap_or_else(|| Policy::of(cluster));
+        // Such a process knows nothing of what its successor has confirmed. A folder that has merely missed
+        // a start is allowed for, like any old disk.
+        answers.retain(|id, answer| !policy.has_moved_away_from(*id, &answer.identity));
         let mut quorums = policy.quorums();
         // An empty catalog takes its list from one server's file, which may lack most servers.
         if head.copied == 0 {
@@ -180,6 +183,7 @@ fn mark(
     let mut head = transaction.head()?;
     let is_first = head.verified.replace(incarnation) != Some(incarnation);
     if let Some(other) = outrank.filter(|_| is_first) {
+        head.ancestry.leave(head.position);
         head.position.generation = generation_after(head.position.generation.max(other), date);
         transaction.log();
     }
@@ -205,6 +209,7 @@ mod tests {
     fn verify(positions: &[LogPosition], has_caught_up: bool) -> Result<u64, CatalogError> {
         let cluster = cluster(4, 0);
         let answer = |position: &LogPosition| CopyPosition {
+            identity: Default::default(),
             position: *position,
             has_caught_up,
             has_lost_copy: false,

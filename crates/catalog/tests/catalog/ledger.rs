@@ -7,12 +7,14 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_catalog::{Catalog, CatalogError, Item, Ledger, MemoryCatalog, Replicas, Selector, Swap};
-use sheaf_core::catalog_log::{LogPosition, Policy};
+use sheaf_core::catalog_log::{LogPosition, Policy, Replication};
 use sheaf_core::draft::{DraftStart, JobDraft, OpenFlags, Writers};
 use sheaf_core::message::server::Replicate;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
-use sheaf_core::{AttemptId, Call, Checkpoint, FileName, Report, RunId, SheafError, Status};
+use sheaf_core::{
+    AttemptId, Call, Checkpoint, FileName, Report, RunId, ServerId, SheafError, Status,
+};
 use sheaf_net::Watched;
 
 use crate::rig::Rig;
@@ -54,9 +56,9 @@ impl Replicas for OutOfTouch {
         _: Option<&Policy>,
         _: Copies,
         _: Duration,
-    ) -> (Copies, Vec<LogPosition>) {
+    ) -> Replication {
         self.times_asked.update(|times| *times += 1);
-        (Copies::Few, vec![self.position])
+        Replication { others: [(ServerId(0), self.position)].into(), ..Replication::default() }
     }
 }
 
@@ -112,8 +114,8 @@ impl Replicas for Unreachable {
         _: Option<&Policy>,
         _: Copies,
         _: Duration,
-    ) -> (Copies, Vec<LogPosition>) {
-        (Copies::Few, Vec::new())
+    ) -> Replication {
+        Replication::default()
     }
 }
 
@@ -128,6 +130,12 @@ pub async fn a_rank_that_reaches_no_server_learns_of_the_copies_from_the_catalog
     assert_eq!(cut_off.give_up(id, "a rank died").await.unwrap().outcome(id.call), Some(saved));
 }
 
+/// The `ledger` of a caller that gets no confirmation, and hears only a server that is behind.
+fn reaching_one_server(ledger: &Ledger) -> Ledger {
+    let server = OutOfTouch { position: LogPosition::default(), times_asked: Watched::default() };
+    ledger.replicated_to(Arc::new(server), Duration::from_millis(8))
+}
+
 pub async fn a_commit_that_may_not_be_durable_is_not_read_without_a_quorum(rig: &Rig) {
     let (ledger, id) = (with_the_first_call_open(rig).await, AttemptId { run: RUN, call: Call(1) });
     let (name, kept) = (FileName::new("f").unwrap(), first_checkpoint(id));
@@ -138,7 +146,7 @@ pub async fn a_commit_that_may_not_be_durable_is_not_read_without_a_quorum(rig: 
 
     let reader = AttemptId { run: RunId(2), call: Call(1) };
     ledger.start_run("reader", reader.run, None).await.unwrap();
-    let cut_off = ledger.replicated_to(Arc::new(Unreachable), Duration::from_millis(8));
+    let cut_off = reaching_one_server(&ledger);
     let read = || cut_off.open(reader, &name, Purpose::Load(None), Duration::from_secs(30));
     // The second try finds the attempt that the first has opened.
     for _ in 0..2 {
@@ -146,6 +154,10 @@ pub async fn a_commit_that_may_not_be_durable_is_not_read_without_a_quorum(rig: 
     }
     ledger.maintain_log().await.unwrap();
     assert_eq!(read().await.unwrap().holds, [kept]);
+
+    // With no server at all, the catalog may have been replaced long ago.
+    let alone = ledger.replicated_to(Arc::new(Unreachable), Duration::from_millis(8));
+    assert_eq!(alone.file(&name).await, Err(CatalogError::NoQuorum));
 }
 
 pub async fn a_conflict_with_such_a_commit_does_not_wait_for_a_quorum(rig: &Rig) {
@@ -192,7 +204,7 @@ pub async fn nor_is_such_a_commit_read_through_a_draft(rig: &Rig) {
     ledger.commit(id, &name, add).await.unwrap();
 
     // One open syncs, and the other has only now got as far as making its draft.
-    let cut_off = ledger.replicated_to(Arc::new(Unreachable), Duration::from_millis(8));
+    let cut_off = reaching_one_server(&ledger);
     let follow = || cut_off.follow_draft(early, &name, job, Writers::AnyJob);
     let begin = || cut_off.start_draft(late, &start);
     // The second try finds what the first has recorded.

@@ -1,4 +1,4 @@
-//! A catalog that an earlier build has written, whose records have no checksums.
+//! A catalog that an earlier build has written.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -94,6 +94,30 @@ pub async fn an_old_catalog_is_left_alone_until_a_quorum_is_upgraded(rig: &Rig) 
         assert!(!checked::is_bare(&new.value), "{}", new.key);
         assert!(new.key == "head" || new.value == checked::wrap(&old.key, &old.value));
     }
+    rig.eventually(async || ledger.start_run("new", RunId(0), None).await.ok()).await;
+}
+
+pub async fn a_head_of_the_first_version_is_raised_only_by_a_quorum(rig: &Rig) {
+    let mut old = old_records(rig, 1).await;
+    for (key, value) in &mut old.write {
+        let value = value.as_mut().unwrap();
+        value[2] = 1;
+        *value = checked::wrap(key, value);
+    }
+    let catalog = rig.client();
+    rig.eventually(async || catalog.swap(&old).await.ok()).await;
+    let ledger = Ledger::new(&rig.host, catalog.clone());
+    let version = async || {
+        let head = catalog.read(&[Selector::Key("head".into())]).await.ok()?.remove(0);
+        sheaf_format::version_of(checked::unwrap("head", &head.value).unwrap())
+    };
+
+    ledger.start_run("stray", RunId(0), None).await.unwrap_err();
+    take_over(&ledger, 1).await.unwrap_err();
+    assert_eq!(rig.eventually(version).await, 1);
+
+    rig.eventually(async || take_over(&ledger, 3).await.ok()).await;
+    assert_eq!(rig.eventually(version).await, 2);
     rig.eventually(async || ledger.start_run("new", RunId(0), None).await.ok()).await;
 }
 

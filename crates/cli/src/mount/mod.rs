@@ -67,10 +67,15 @@ impl Args {
             _ = session.run().inspect_err(|error| tracing::error!("cannot go on: {error}"));
             waiting.close();
         });
+        let own_device = dir.metadata().with_context(cannot)?.dev();
         show::line(format_args!("Mounted on {}.", dir.display())).ok();
 
         signals.forever().next();
-        unmounter.unmount().with_context(|| format!("cannot unmount {}", dir.display()))?;
+        // An unmount goes by the path, which another mount may have taken since this one was detached.
+        let is_anothers = dir.metadata().is_ok_and(|found| found.dev() != own_device);
+        if !is_anothers {
+            unmounter.unmount().with_context(|| format!("cannot unmount {}", dir.display()))?;
+        }
         runtime.block_on(host.timeout(CLOSING, open_files.close_all()));
         // Dropping the runtime would wait for any read from a folder that hangs.
         process::exit(0)
@@ -89,7 +94,21 @@ fn mount_point(dir: &Path, source: &Path) -> Result<PathBuf> {
     let identity = |path: &Path| path.metadata().map(|found| (found.dev(), found.ino())).ok();
     let is_inside = dir.ancestors().any(|above| identity(above) == identity(source));
     ensure!(!is_inside, "it is inside {}; choose a directory outside", source.display());
+    // An unmount goes by the path, so the lower of two mounts would end the upper.
+    ensure!(!has_own_mount(&dir)?, "Sheaf is mounted there already");
     Ok(dir)
+}
+
+fn has_own_mount(dir: &Path) -> io::Result<bool> {
+    let device = dir.metadata()?.dev();
+    let device = format!("{}:{}", libc::major(device), libc::minor(device));
+    let mounts = std::fs::read("/proc/self/mountinfo")?;
+    let is_own = |line: &str| {
+        line.split(' ').nth(2) == Some(&device)
+            && line.rsplit(' ').nth(1) == Some("sheaf")
+            && line.contains(" - fuse")
+    };
+    Ok(String::from_utf8_lossy(&mounts).lines().any(is_own))
 }
 
 fn config() -> Config {

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage, Writers};
-use sheaf_core::image::Part;
+use sheaf_core::image::{Part, Root};
 use sheaf_core::{AttemptId, Checkpoint, FileName, RunId, SheafError};
 use sheaf_net::InjectedBug;
-use sheaf_store::{SegmentWriter, Voucher};
+use sheaf_store::Voucher;
 
 use crate::Context;
 use crate::attempt::Attempt;
+use crate::call::shrinkage_of;
 
 /// How many checkpoints a close over `base` replaces.
 pub(super) fn replaced_by_close(context: &Context, base: DraftBase) -> u64 {
@@ -138,11 +139,18 @@ pub trait Drafts: Send + Sync {
 
     /// For how long a rank may leave what it has written unsealed, if that could be lost meanwhile.
     fn unsealed_limit(&self, context: &Context) -> Option<Duration>;
+}
 
-    /// The parts of a `writer` that has failed to finish with `error`, if they can still be used.
-    async fn salvage(
-        &self,
-        writer: &dyn SegmentWriter,
-        error: SheafError,
-    ) -> Result<Vec<Part>, SheafError>;
+impl Attempt<'_> {
+    /// Reports by how much the bytes have shrunk that its open has added to the revision at `root`.
+    pub(super) async fn note_shrinkage(&mut self, root: &Root) {
+        if !root.has_encoded_entries {
+            return;
+        }
+        // The next step reads it too, and knows what to do about an error.
+        let Ok(manifest) = self.manifest(root).await else { return };
+        let segments = manifest.segments().into_values();
+        let own = segments.filter(|segment| !self.inherits_from.contains(&segment.id.attempt));
+        self.report.shrinkage = shrinkage_of(self.report.bytes, own);
+    }
 }

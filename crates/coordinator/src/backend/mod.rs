@@ -145,6 +145,9 @@ pub trait Backend: Drafts + Readers {
         outcome: Outcome,
     ) -> Outcome;
 
+    /// Notes that this process enters the call `id`, which saves the file that is spelt as `given`.
+    fn note_save(&self, _id: AttemptId, _given: &FileName) {}
+
     /// Declares a run lost, and learns what had become of its calls up to `id` by then.
     async fn give_up(
         &self,

@@ -8,6 +8,8 @@
 //! ends like any save: it makes the draft's manifest durable, and commits it if the draft's base
 //! is still the newest. If the lease lapses instead, the real file has never been touched.
 
+use std::collections::BTreeSet;
+
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::draft::{DraftStart, JobDraft, OpenFlags};
 use sheaf_core::records::Purpose;
@@ -27,6 +29,8 @@ pub struct Draft {
     policy: Policy,
     file: FileName,
     last_epoch: Epoch,
+    /// The attempts whose objects the draft had when this open began.
+    inherits_from: BTreeSet<AttemptId>,
     unconfirmed: Option<Departure>,
     vouching: Option<Vouching>,
     _lease: JoinHandle<Result<(), SheafError>>,
@@ -54,9 +58,10 @@ impl StoreClient {
     /// As [`Self::remove`], for a `job` to which the file may exist only as its draft.
     pub async fn remove_in(&self, job: JobDraft, file: &FileName) -> Result<(), SheafError> {
         self.note_deletion(job, file).await?;
+        let context = self.context.for_job();
         // The draft comes first. Otherwise it could be committed between the two, and stay.
-        let had_draft = self.context.backend.end_new_draft(&self.context, job.id).await?;
-        match self.remove(file).await {
+        let had_draft = context.backend.end_new_draft(&context, job.id).await?;
+        match context.backend.remove(&context, file, None).await {
             Err(missing) if missing.status == Status::NotCommitted && had_draft => Ok(()),
             removed => removed,
         }
@@ -141,6 +146,7 @@ impl StoreClient {
             file: file.clone(),
             last_epoch: attempt.last_epoch,
             unconfirmed: None,
+            inherits_from: revision.checkpoint.root.attempts.clone(),
             vouching: voucher.map(|voucher| Vouching::start(&self.context.host, voucher)),
             _lease: lease,
         };
@@ -175,6 +181,7 @@ impl Draft {
         attempt.policy = self.policy.clone();
         attempt.last_epoch = self.last_epoch;
         attempt.report.bytes = declared;
+        attempt.inherits_from = self.inherits_from.clone();
         let backend = &self.client.context.backend;
         let outcome = backend.commit_draft(attempt, &self.file, self.draft).await;
         self.leave(outcome.is_err()).await;

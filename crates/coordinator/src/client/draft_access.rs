@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -58,6 +58,8 @@ pub struct DraftAccess {
     dir: String,
     epoch: Epoch,
     serials: Arc<AtomicU32>,
+    /// Narrower groups take more space, so full servers are worked around only once this is set.
+    has_made_room: Arc<AtomicBool>,
     may_retry: bool,
 }
 
@@ -104,6 +106,7 @@ impl StoreClient {
             shared_domains: Arc::new(ticket.shared_domains.clone()),
             epoch,
             serials: Arc::default(),
+            has_made_room: Arc::default(),
             may_retry: true,
         }
     }
@@ -146,6 +149,7 @@ impl DraftAccess {
             dir: self.dir.clone(),
             parity: self.parity,
             shared_domains: Roster::clone(&self.shared_domains),
+            may_narrow: self.has_made_room.load(Relaxed),
             ..Default::default()
         };
         self.client.last().context.storage.writer(object, options)
@@ -171,6 +175,7 @@ impl DraftAccess {
             }
             if error.status == Status::NoSpace {
                 context.make_room(self.owner, &BTreeSet::new(), true).await.ok();
+                self.has_made_room.store(true, Relaxed);
             }
             // Servers take no write while the catalog is away, and that must only delay a job.
             let is_out_of_touch = context.servers.out_of_touch_refusals() > refusals;
@@ -221,9 +226,9 @@ impl DraftAccess {
         let (entries, parts): (Vec<_>, Vec<_>) = stored.into_iter().unzip();
         match writer.finish(&entries, &parts.concat()).await {
             Ok(segment) => Ok(segment),
-            Err(error) => {
-                let own = self.client.last().context.backend.salvage(writer, error).await?;
-                let parts = [parts.concat(), own].concat();
+            Err(_) => {
+                // If the windows are in doubt, and not only the index, this fails too.
+                let parts = [parts.concat(), writer.close().await?].concat();
                 let apart = async || self.writer().finish(&entries, &parts).await;
                 self.retrying(&apart).await
             }

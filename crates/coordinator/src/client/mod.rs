@@ -21,6 +21,7 @@ mod vouching;
 use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 pub use draft::{Departure, Draft};
 pub use draft_access::{DraftAccess, DraftChange, DraftTicket};
@@ -54,6 +55,8 @@ pub(crate) const JOB_NAME: &str = "(keeper)";
 pub struct StoreClient {
     pub(crate) context: Context,
     pool: Arc<AggregatorPool>,
+    /// See [`Self::counting_steps`].
+    counting_steps: Arc<AtomicU64>,
 }
 
 impl StoreClient {
@@ -64,7 +67,11 @@ impl StoreClient {
 
     pub(crate) fn within(context: Context) -> Self {
         let context = context.or_with_aggregators(Cluster::with_aggregators_in_servers);
-        Self { pool: Arc::new(AggregatorPool::new(&context, Vec::new())), context }
+        Self {
+            pool: Arc::new(AggregatorPool::new(&context, Vec::new())),
+            context,
+            counting_steps: Arc::default(),
+        }
     }
 
     /// This client if any of its aggregators answers, and otherwise one that has the servers rebuild.
@@ -74,7 +81,11 @@ impl StoreClient {
         }
         let cluster = Arc::new(self.context.cluster.with_aggregators_in_servers());
         let context = Context { cluster, ..self.context.clone() };
-        Self { pool: Arc::new(AggregatorPool::new(&context, Vec::new())), context }
+        Self {
+            pool: Arc::new(AggregatorPool::new(&context, Vec::new())),
+            context,
+            counting_steps: Arc::default(),
+        }
     }
 
     /// A client of the servers and aggregators that the cluster file has now.
@@ -143,6 +154,16 @@ impl StoreClient {
         let policy =
             self.context.retry_catalog(|| self.context.ledger.change_policy(change)).await?;
         policy.ok_or_else(|| Status::Unavailable.because("no server has started yet"))
+    }
+
+    /// Has one file of a cluster `keep` so many checkpoints, from its next save on.
+    pub async fn set_keep(&self, given: &FileName, keep: NonZero<u32>) -> Result<(), SheafError> {
+        let name = self.stored_name(given).await?;
+        let exists =
+            self.context.retry_catalog(|| self.context.ledger.set_keep(&name, keep)).await?;
+        exists
+            .then_some(())
+            .ok_or_else(|| Status::NotCommitted.because(format!("{name} has no checkpoint")))
     }
 
     /// Starts a run that will have only one attempt, and opens the attempt. Also gives the

@@ -115,17 +115,26 @@ async fn keep_holding(current: Arc<Mutex<Arc<HeldCheckpoint>>>) {
             lapsed = client.keep_lease(holder) => lapsed,
             never = follow_repairs(&current, &client, holder) => match never {},
         };
-        client.end_attempt(holder, lapsed).await.ok();
-        match client.hold(&file, Some((checkpoint.number, checkpoint.attempt))).await {
-            Ok(held) => *current.lock() = Arc::new(held),
+        // The file may have been idle while the servers changed.
+        let client = client.up_to_date().await;
+        let former = current.lock().clone();
+        let held = match client.hold(&file, Some((checkpoint.number, checkpoint.attempt))).await {
             Err(error) if error.status == Status::Expired => {
-                let lapsed = current.lock().clone();
-                let Some(held) = lapsed.hold_expired().await else {
-                    return tracing::warn!("the hold on an open file has lapsed, and {error}");
-                };
-                *current.lock() = Arc::new(held);
+                Box::pin(former.hold_expired(&client)).await.ok_or(error)
             }
-            Err(error) => tracing::warn!("cannot hold {file} again yet: {error}"),
+            held => held,
+        };
+        let held = held.map(|held| *current.lock() = Arc::new(held));
+        match &held {
+            Err(error) if error.status != Status::Expired => {
+                tracing::warn!("cannot hold {file} again yet: {error}");
+                continue;
+            }
+            // Only now, since a purge takes the former run as the sign that a hold is on its way.
+            _ => client.end_attempt(holder, lapsed).await.ok(),
+        };
+        if let Err(error) = held {
+            return tracing::warn!("the hold on an open file has lapsed, and {error}");
         }
     }
 }
@@ -190,7 +199,7 @@ impl HeldCheckpoint {
 
     /// The checkpoint as the catalog has it now, if it is still kept.
     async fn current_record(&self) -> Result<Option<KeptCheckpoint>, SheafError> {
-        let kept = self.client.file(&self.file).await?.checkpoints;
+        let kept = self.client.up_to_date().await.file(&self.file).await?.checkpoints;
         Ok(kept.into_iter().find(|checkpoint| checkpoint.attempt == self.checkpoint.attempt))
     }
 
@@ -209,8 +218,8 @@ impl HeldCheckpoint {
 
     /// A fresh hold on a checkpoint that is no longer kept, if the servers still have it. They do
     /// after a recovery, which ends every hold, and a purge must then leave it alone.
-    async fn hold_expired(&self) -> Option<Self> {
-        let Self { client, file, checkpoint, reader, .. } = self;
+    async fn hold_expired(&self, client: &StoreClient) -> Option<Self> {
+        let Self { file, checkpoint, .. } = self;
         let Context { backend, cluster, ledger, .. } = &client.context;
         if !backend.has_repair() {
             return None;
@@ -225,7 +234,7 @@ impl HeldCheckpoint {
             holder,
             file: file.clone(),
             checkpoint: checkpoint.clone(),
-            reader: reader.clone(),
+            reader: client.context.reader(&checkpoint.root),
             image: OnceCell::new(),
         })
     }

@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
 use sheaf_catalog::Snapshot;
+use sheaf_core::catalog_log::{Head, Policy};
 use sheaf_core::image::{Manifest, Part, Root};
 use sheaf_core::message::server::Health;
 use sheaf_core::reclaim::manifest_batches;
@@ -47,35 +49,89 @@ impl StoreClient {
 
     /// How many stored bytes of kept checkpoints no server in service confirms just now.
     pub async fn degraded_bytes(&self) -> Result<u64, SheafError> {
-        Ok(self.all_degraded_files().await?.values().map(|file| file.bytes).sum())
+        let mut snapshot = self.context.snapshot().await?;
+        let degraded = self.degraded_since(&mut snapshot).await?;
+        let Head { policy, copied, position, .. } = &snapshot.head;
+        let is_tiny = policy.as_ref().is_some_and(Policy::reads_with_fewer_than_it_commits);
+        // Until the catalog knows that its last change is durable, such as the repair that has just
+        // ended, one loss in a tiny cluster leaves readers unable to tell that it was.
+        if degraded.is_empty() && is_tiny && !snapshot.files.is_empty() && *copied < position.index
+        {
+            self.context.ledger.maintain_log().await?;
+        }
+        Ok(degraded.values().map(|file| file.bytes).sum())
+    }
+
+    /// A number that rises with each manifest that [`Self::degraded_bytes`] has been able to read.
+    pub fn counting_steps(&self) -> u64 {
+        self.counting_steps.load(Relaxed)
+    }
+
+    fn note_step(&self) {
+        self.counting_steps.fetch_add(1, Relaxed);
     }
 
     /// Every file that lacks redundancy just now.
     pub(super) async fn all_degraded_files(
         &self,
     ) -> Result<BTreeMap<FileName, DegradedFile>, SheafError> {
+        self.degraded_since(&mut self.context.snapshot().await?).await
+    }
+
+    /// Every file that lacks redundancy in `snapshot`, which may be brought up to date meanwhile.
+    async fn degraded_since(
+        &self,
+        snapshot: &mut Snapshot,
+    ) -> Result<BTreeMap<FileName, DegradedFile>, SheafError> {
         // A checkpoint may expire and be reclaimed while the servers are asked, which looks like a
         // loss. So a degraded file that has changed meanwhile is checked again.
         const TRIES: usize = 3;
-        let mut snapshot = self.context.snapshot().await?;
-        let mut degraded =
-            self.degraded_files(&snapshot, &snapshot.files.keys().cloned().collect()).await;
+        let judge = async |snapshot: &Snapshot, names: BTreeSet<FileName>| {
+            let rosters = self.context.rosters_for_judging(snapshot.head.policy.as_ref());
+            self.degraded_in(&rosters, snapshot, &names).await
+        };
+        let mut degraded = judge(snapshot, snapshot.files.keys().cloned().collect()).await;
         for _ in 1..TRIES {
             if degraded.is_empty() {
                 break;
             }
-            let update = self.context.ledger.update(&mut snapshot).await?;
+            let update = self.context.ledger.update(snapshot).await?;
             let is_stale = |name: &&FileName| update.is_whole || update.files.contains_key(*name);
             let stale: BTreeSet<_> = degraded.keys().filter(is_stale).cloned().collect();
             stale.iter().for_each(|name| _ = degraded.remove(name));
-            degraded.extend(self.degraded_files(&snapshot, &stale).await);
+            degraded.extend(judge(snapshot, stale).await);
         }
         Ok(degraded)
     }
 
-    /// Those of the files `names` that lack redundancy.
+    /// Those of the files `names` that lack redundancy by the catalog's list, which repair goes by.
     pub(crate) async fn degraded_files(
         &self,
+        snapshot: &Snapshot,
+        names: &BTreeSet<FileName>,
+    ) -> BTreeMap<FileName, DegradedFile> {
+        let roster = snapshot.head.policy.as_ref().map(|policy| policy.roster.shared_domains());
+        self.degraded_in(roster.as_slice(), snapshot, names).await
+    }
+
+    /// Those of the files `names` that lack redundancy by this host's list, unless that is the catalog's.
+    pub(crate) async fn crowded_by_own_list(
+        &self,
+        snapshot: &Snapshot,
+        names: &BTreeSet<FileName>,
+    ) -> BTreeMap<FileName, DegradedFile> {
+        let rosters = self.context.rosters_for_judging(snapshot.head.policy.as_ref());
+        let Some(own) = rosters.get(1).filter(|own| !own.0.is_empty()) else {
+            return BTreeMap::new();
+        };
+        let files = names.iter().filter_map(|name| snapshot.files.get_key_value(name));
+        self.crowded_files(own, files.collect()).await
+    }
+
+    /// Those of the files `names` that lack redundancy by any of these lists of shared domains.
+    async fn degraded_in(
+        &self,
+        rosters: &[Roster],
         snapshot: &Snapshot,
         names: &BTreeSet<FileName>,
     ) -> BTreeMap<FileName, DegradedFile> {
@@ -99,12 +155,12 @@ impl StoreClient {
             }
         }
         degraded.append(&mut self.confirm(unconfirmed).await);
-        let roster = snapshot.head.policy.as_ref().map(|policy| policy.roster.shared_domains());
-        let Some(roster) = roster.filter(|roster| !roster.0.is_empty()) else { return degraded };
-        // Only the files whose servers all answer, since each read of another could take seconds.
-        let files = names.iter().filter_map(|name| snapshot.files.get_key_value(name));
-        let rest = Vec::from_iter(files.filter(|(name, _)| !degraded.contains_key(*name)));
-        degraded.append(&mut self.crowded_files(&roster, rest).await);
+        for roster in rosters.iter().filter(|roster| !roster.0.is_empty()) {
+            // Only the files whose servers all answer, since each read of another could take seconds.
+            let files = names.iter().filter_map(|name| snapshot.files.get_key_value(name));
+            let rest = Vec::from_iter(files.filter(|(name, _)| !degraded.contains_key(*name)));
+            degraded.append(&mut self.crowded_files(roster, rest).await);
+        }
         degraded
     }
 
@@ -156,7 +212,7 @@ impl StoreClient {
     }
 
     async fn manifest_if_readable(&self, root: &Root) -> Option<Manifest> {
-        self.context.reader(root).manifest(root).await.ok()
+        self.context.reader(root).manifest(root).await.ok().inspect(|_| self.note_step())
     }
 
     /// All the parts of a file, none of them confirmed yet.
@@ -164,7 +220,7 @@ impl StoreClient {
         let mut found = FileParts::default();
         for KeptCheckpoint { root, declared, .. } in &file.checkpoints {
             found.parts.extend(&root.parts);
-            match self.context.manifest_parts(root).await {
+            match self.context.manifest_parts(root).await.inspect(|_| self.note_step()) {
                 Some(parts) => found.parts.extend(parts),
                 None => found.unknown_bytes += declared.max(&1),
             }

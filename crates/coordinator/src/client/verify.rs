@@ -31,6 +31,9 @@ pub struct VerifyReport {
     pub damaged_servers: BTreeSet<ServerId>,
     /// Why some of it cannot be read even from parity, if that is so.
     pub unreadable: Option<SheafError>,
+    /// What is wrong with the ordinary file of a flat one, if this is the newest and all are whole.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub flat_file: Option<SheafError>,
 }
 
 impl VerifyReport {
@@ -89,17 +92,12 @@ impl StoreClient {
         holds.retain(|held| only.is_none_or(|number| held.number == number));
         let verify_all = async {
             let mut reports = Vec::new();
+            let rosters = self.context.rosters_for_judging(Some(&attempt.policy));
             let mut retries = attempt.retry.start("verify");
             retries.need_all_servers();
             for checkpoint in holds {
                 reports.push(
-                    self.verify_checkpoint(
-                        &attempt.policy.roster,
-                        &checkpoint,
-                        &mut retries,
-                        progress,
-                    )
-                    .await?,
+                    self.verify_checkpoint(&rosters, &checkpoint, &mut retries, progress).await?,
                 );
             }
             Ok(reports)
@@ -110,7 +108,7 @@ impl StoreClient {
 
     async fn verify_checkpoint(
         &self,
-        roster: &Roster,
+        rosters: &[Roster],
         checkpoint: &KeptCheckpoint,
         retries: &mut Retries<'_>,
         progress: Progress<'_>,
@@ -123,7 +121,7 @@ impl StoreClient {
         let (reader, root) = (self.context.server_reader(), &checkpoint.root);
         let mut report = VerifyReport { checkpoint: checkpoint.number, ..VerifyReport::default() };
         let (bad, _) =
-            self.check(roster, &reader, &root.parts, &Vec::from_iter(root.blobs())).await;
+            self.check(rosters, &reader, &root.parts, &Vec::from_iter(root.blobs())).await;
         report.add(&root.parts, &bad);
         let manifest = reader.manifest(root).await.unwrap_or_else(|error| {
             report.unreadable = Some(error);
@@ -137,7 +135,7 @@ impl StoreClient {
             report.stored_bytes + manifest.parts().iter().map(|part| part.bytes).sum::<u64>();
         let segments = manifest.segments();
         let checks = segments.values().map(|segment| async {
-            (&segment.parts, self.check_segment(roster, &reader, segment).await)
+            (&segment.parts, self.check_segment(rosters, &reader, segment).await)
         });
         let mut checks =
             futures::stream::iter(checks.collect::<Vec<_>>()).buffer_unordered(AT_ONCE);
@@ -152,7 +150,7 @@ impl StoreClient {
 
     async fn check_segment(
         &self,
-        roster: &Roster,
+        rosters: &[Roster],
         reader: &Reader,
         segment: &Segment,
     ) -> (LostParts, Option<SheafError>) {
@@ -161,7 +159,7 @@ impl StoreClient {
         if let Index::Stored(index) = &segment.index {
             blobs.push(index);
         }
-        let (bad, mut unreadable) = self.check(roster, reader, &segment.parts, &blobs).await;
+        let (bad, mut unreadable) = self.check(rosters, reader, &segment.parts, &blobs).await;
         // Servers know only the stored bytes, and so cannot tell whether those give what was saved.
         for entry in entries.iter().flatten() {
             if matches!(entry.data, Blob::Encoded(_)) && unreadable.is_none() {
@@ -175,7 +173,7 @@ impl StoreClient {
     /// the index's. A blob with more bad parts than parity is read, to see whether it still can be.
     async fn check(
         &self,
-        roster: &Roster,
+        rosters: &[Roster],
         reader: &Reader,
         parts: &[Part],
         blobs: &[&Blob],
@@ -193,8 +191,9 @@ impl StoreClient {
                 unreadable = reader.read(blob, ByteRange::ALL).await.err();
             }
         }
-        let shared = roster.shared_domains();
-        bad.extend(blobs.iter().flat_map(|blob| shared.crowded_parts(blob)));
+        for roster in rosters {
+            bad.extend(blobs.iter().flat_map(|blob| roster.crowded_parts(blob)));
+        }
         (bad, unreadable)
     }
 }

@@ -41,6 +41,11 @@ impl Attempt<'_> {
             let bytes = stats.iter().map(|stats| stats.bytes).fold(0, u64::saturating_add);
             schedule = schedule.with_race_cost(timeouts::folder_copy(bytes));
         }
+        let inherited = tasks.iter().filter(|planned| matches!(*planned.task, Task::Inherit(_)));
+        if let Some(bytes) = inherited.map(|planned| planned.stats.bytes).max() {
+            // Nobody hears whether the loser's syncs have failed, so the root then copies the task's files.
+            schedule = schedule.with_race_cost(timeouts::folder_copy(bytes));
+        }
         let all: Vec<_> = tasks.iter().map(|planned| planned.task.clone()).collect();
         schedule.with_needs(move |task, node| all[task].needs(node))
     }

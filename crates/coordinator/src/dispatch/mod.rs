@@ -1,6 +1,7 @@
 //! Getting tasks done by aggregators that may fail. The [`Schedule`] decides, and this carries it out.
 
 mod assign;
+mod checks;
 mod fencer;
 mod late_files;
 mod quiet;
@@ -18,12 +19,13 @@ use futures::stream::FuturesUnordered;
 use sheaf_core::durable::{FIRST_RANK_EPOCH, MakeDurable};
 use sheaf_core::image::LostParts;
 use sheaf_core::message::aggregator::{
-    AggregatorError, Done, FindLateFile, RunTask, Task, TaskResult,
+    AggregatorError, CheckGrant, Done, RunTask, Task, TaskResult,
 };
 use sheaf_core::plan::{Domains, Grant, Schedule};
 use sheaf_core::retry::{TaskTries, may_pass};
 use sheaf_core::{Epoch, SheafError, Status};
 
+use self::checks::Checks;
 use self::fencer::Fencer;
 use self::late_files::LateFiles;
 use self::quiet::Probes;
@@ -40,11 +42,14 @@ struct Dispatch<'d, 'a> {
     /// For each running grant, the handle that withdraws its request.
     withdrawals: BTreeMap<Epoch, AbortHandle>,
     fencer: Fencer,
+    checks: Checks,
     late_files: Option<LateFiles>,
     probes: Option<Probes>,
     tries: TaskTries,
     /// The tasks that the servers have failed, and that must still be done.
     failed_by_servers: BTreeSet<usize>,
+    /// The tasks of which a grant has ended without saying what it had done.
+    unheard: BTreeSet<usize>,
     last_failed: Option<Arc<Task>>,
     /// The result of every rebuild that has none yet, once rebuilds have failed for too long.
     gave_up: Option<SheafError>,
@@ -69,7 +74,8 @@ impl Attempt<'_> {
             schedule: self.schedule(tasks, domains),
             started: self.context.host.now(),
             goal: self.goal(tasks),
-            fencer: Fencer::new(self.context, self.id),
+            fencer: Fencer::new(self.context, self.id, self.target.clone()),
+            checks: Checks::default(),
             late_files: LateFiles::of(self, tasks),
             probes: Probes::of(self),
             attempt: self,
@@ -78,6 +84,7 @@ impl Attempt<'_> {
             withdrawals: BTreeMap::new(),
             tries: TaskTries::default(),
             failed_by_servers: BTreeSet::new(),
+            unheard: BTreeSet::new(),
             last_failed: None,
             gave_up: None,
             output: BTreeMap::new(),
@@ -129,6 +136,10 @@ impl Attempt<'_> {
     }
 }
 
+fn is_lack_of_room(error: &AggregatorError) -> bool {
+    matches!(error, AggregatorError::Failed(SheafError { status: Status::NoSpace, .. }))
+}
+
 impl Dispatch<'_, '_> {
     async fn run(&mut self) -> Result<(), SheafError> {
         let (host, pool) = (&self.attempt.context.host, self.attempt.pool);
@@ -139,22 +150,24 @@ impl Dispatch<'_, '_> {
             for aggregator in self.aggregators_to_probe(host.now()) {
                 probes.push(async move { (aggregator, pool.answers_probe(aggregator).await) });
             }
-            while let Some(grant) = self.next_grant() {
+            let now = loop {
+                // One reading of the clock for both, or a grant could be raced before it is checked.
+                let now = host.now();
+                for grant in self.grants_to_check(now) {
+                    let request = CheckGrant { attempt: self.attempt.id, epoch: grant.epoch };
+                    let answer = pool.check_grant(grant.aggregator, request);
+                    questions.push(async move { (grant, answer.await) });
+                }
+                let Some(grant) = self.next_grant(now) else { break now };
                 let request = self.request(grant);
                 let (answer, withdrawal) = abortable(pool.run_task(grant.aggregator, request));
                 self.withdrawals.insert(grant.epoch, withdrawal);
                 running.push(async move { (grant, answer.await) });
-            }
-            let now = host.now();
-            for grant in self.grants_to_ask_about(now) {
-                let request = FindLateFile { attempt: self.attempt.id, epoch: grant.epoch };
-                let answer = pool.find_late_file(grant.aggregator, request);
-                questions.push(async move { (grant, answer.await) });
-            }
+            };
             let next_check = self.late_files.as_ref().map(|files| files.next_check);
             let wake = self.schedule.next_wake(now).into_iter().chain(next_check);
-            let wake = wake.chain(self.probes.as_ref().map(|probes| probes.next_check)).min();
-            let wake = wake.map_or(self.attempt.silence, |wake| wake.saturating_sub(now));
+            let wake = wake.chain(self.probes.as_ref().map(|probes| probes.next_check));
+            let wake = wake.fold(self.checks.next_round, Duration::min).saturating_sub(now);
             tokio::select! {
                 biased;
                 fenced = self.fencer.fenced() => {
@@ -166,7 +179,7 @@ impl Dispatch<'_, '_> {
                         self.answered(grant, answer)?;
                     }
                 }
-                Some((grant, answer)) = questions.next() => self.restart_if_late(grant, answer),
+                Some((grant, answer)) = questions.next() => self.checked(grant, answer),
                 Some((aggregator, answered)) = probes.next() => self.probed(aggregator, answered),
                 () = host.sleep(wake) => {}
             }
@@ -174,7 +187,7 @@ impl Dispatch<'_, '_> {
         Ok(())
     }
 
-    fn next_grant(&mut self) -> Option<Grant> {
+    fn next_grant(&mut self, now: Duration) -> Option<Grant> {
         // A repair runs few tasks at once even on an idle cluster, so that a call that arrives soon
         // has the aggregators to itself. Beside calls it keeps a quarter of those, or a cluster that is
         // always busy would stay degraded for longer the larger it is.
@@ -187,12 +200,14 @@ impl Dispatch<'_, '_> {
         if self.schedule.running().len() >= most || self.attempt.cleanup.is_running() {
             return None;
         }
-        let grant = self.schedule.grant(self.attempt.context.host.now())?;
+        let grant = self.schedule.grant(now)?;
         self.attempt.last_epoch = grant.epoch;
         Some(grant)
     }
 
     fn request(&self, grant: Grant) -> RunTask {
+        let task = &self.tasks[grant.task].task;
+        let is_restart = self.late_files.as_ref().is_some_and(|it| it.has_restarted(grant.task));
         RunTask {
             attempt: self.attempt.id,
             epoch: grant.epoch,
@@ -205,8 +220,10 @@ impl Dispatch<'_, '_> {
             compression: self.attempt.compression(),
             source: self.attempt.source.clone(),
             target: self.attempt.target.clone(),
-            task: self.tasks[grant.task].task.clone(),
+            tries_files: is_restart,
+            task: if is_restart { late_files::without_strands(task) } else { task.clone() },
             goal: self.goal,
+            patience: self.attempt.pool.patience(self.attempt.silence),
         }
     }
 
@@ -254,8 +271,24 @@ impl Dispatch<'_, '_> {
             self.failed_by_servers.remove(&grant.task);
             self.attempt.retry.task_done(grant.task);
         }
-        self.results[grant.task] = Some(result);
+        self.withdraw_rivals(rivals);
+        self.results[grant.task] = Some(result.map(|done| self.with_doubts(grant.task, done)));
+    }
+
+    fn withdraw_rivals(&mut self, rivals: Vec<Grant>) {
+        self.unheard.extend(rivals.iter().map(|rival| rival.task));
         self.revoke(rivals, None);
+    }
+
+    /// Only the first sync to meet a failure learns of it. So if another grant of `task` may have been
+    /// that one, what the winner has `done` shows no inherited segment to be durable.
+    fn with_doubts(&self, task: usize, done: Done) -> Done {
+        match &*self.tasks[task].task {
+            Task::Inherit(segments) if self.unheard.contains(&task) => {
+                Done { segments: segments.clone(), ..done }
+            }
+            _ => done,
+        }
     }
 
     /// Each of thousands of rebuilds may take seconds to fail, and a call cannot wait for them all.
@@ -281,12 +314,14 @@ impl Dispatch<'_, '_> {
     /// Notes that `grant` has failed with `error`, and says whether there is time for more tries.
     fn may_go_on(&mut self, grant: Grant, error: &AggregatorError) -> bool {
         self.last_failed = Some(self.tasks[grant.task].task.clone());
-        let status = error.clone().into_sheaf_error().status;
         if matches!(error, AggregatorError::Failed(_)) {
             self.tries.blames_servers(grant.aggregator);
+            // The rest may be too few without them, and every further try would then fail too.
+            self.attempt.avoided = &self.attempt.avoided - &self.attempt.once_late;
         }
+        let error = error.clone().into_sheaf_error();
         let running = self.schedule.running().copied();
-        self.attempt.retry.task_failed(&mut self.tries, grant, status, running)
+        self.attempt.retry.task_failed(&mut self.tries, grant, &error, running)
     }
 
     /// Has the task granted again, unless everything has been failing for too long.
@@ -301,6 +336,7 @@ impl Dispatch<'_, '_> {
         if matches!(error, AggregatorError::Failed(_)) {
             self.failed_by_servers.insert(grant.task);
         }
+        let ends_races = is_lack_of_room(&error) && !self.schedule.rivals().is_empty();
         let mut revoked = match error {
             AggregatorError::Unreachable(node, _) => {
                 self.schedule.could_not_reach(grant.epoch, node, now)
@@ -311,21 +347,35 @@ impl Dispatch<'_, '_> {
         if matches!(error, AggregatorError::NotSent(..)) {
             revoked.extract_if(.., |it| *it == grant).for_each(|it| self.schedule.fenced(it));
         }
+        // Such a grant has never begun, or has met no failed sync before its error.
+        let has_told_all =
+            matches!(error, AggregatorError::NotSent(..) | AggregatorError::Failed(_));
+        let unheard = revoked.iter().filter(|it| **it != grant || !has_told_all);
+        self.unheard.extend(unheard.map(|it| it.task));
         self.revoke(revoked, Some(&error));
+        if ends_races {
+            self.attempt.cleanup.note_waste();
+            // Races that fill the store again thus take an ever smaller part of the time.
+            let rivals = self.schedule.end_races(now - self.started);
+            self.withdraw_rivals(rivals);
+        }
         if is_turned_away {
             return Ok(());
         }
         let may_go_on = self.may_go_on(grant, &error);
         let error = error.into_sheaf_error();
         if error.status == Status::NoSpace {
-            self.attempt.cleanup.start();
+            self.attempt.cleanup.start(self.attempt.target.clone());
+            if self.attempt.cleanup.excuses(grant) {
+                self.attempt.retry.note_hope();
+                return Ok(());
+            }
         }
         if may_go_on { Ok(()) } else { Err(error) }
     }
 
     /// Withdraws `grants`, and has them fenced. Grants that only read need no fence.
     fn revoke(&mut self, grants: Vec<Grant>, error: Option<&AggregatorError>) {
-        let Some(first) = grants.first() else { return };
         let aggregators = &self.attempt.context.cluster.aggregators;
         for Grant { epoch, aggregator, .. } in &grants {
             self.withdrawals.remove(epoch).iter().for_each(AbortHandle::abort);
@@ -333,10 +383,13 @@ impl Dispatch<'_, '_> {
             events::revoked(self.attempt.id, *epoch, aggregators[*aggregator].id, error);
         }
         self.attempt.report.revoked += grants.len() as u32;
-        match self.tasks[first.task].writes() {
-            true => self.fencer.add(grants),
-            false => grants.into_iter().for_each(|grant| self.schedule.fenced(grant)),
+        let (writers, readers): (Vec<_>, Vec<_>) =
+            grants.into_iter().partition(|grant| self.tasks[grant.task].writes());
+        if !writers.is_empty() && !error.is_some_and(is_lack_of_room) {
+            self.attempt.cleanup.note_waste();
         }
+        self.fencer.add(writers);
+        readers.into_iter().for_each(|grant| self.schedule.fenced(grant));
     }
 
     /// Notes the slowest aggregator in the report, and gives the results.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf_core::image::Manifest;
-use sheaf_core::message::aggregator::{Cell, Introduce};
+use sheaf_core::message::aggregator::{Cell, GrantStatus, Introduce};
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
 use sheaf_core::plan::{CellStats, NodeSet};
 use sheaf_core::records::Purpose;
@@ -79,6 +79,7 @@ async fn dispatch_to(
         let router = Router::new(aggregators.clone()).on(async |_, _: Incoming<Introduce>| ());
         // Only a task hangs. An aggregator that answered no probe would be raced much sooner.
         let router = router.on(async |_, _: Incoming<ProbeAggregator>| Activity::default());
+        let router = router.on(async |_, _: Incoming<CheckGrant>| Some(GrantStatus::default()));
         let (service, host) = (router.on(Aggregators::run_task).build(), host.clone());
         tokio::spawn(async move { sheaf_net::serve(&host, listener, service, SILENCE).await });
     }

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -14,6 +15,7 @@ use sheaf_core::image::Part;
 use sheaf_core::message::server::{Probe, ServerError};
 use sheaf_core::{ServerId, timeouts};
 
+use super::cuts::is_back_from_cut;
 use crate::context::Context;
 
 /// While servers restart, each reads its parts in this many requests. One that took longer than a lap of
@@ -60,6 +62,8 @@ impl Findings {
 pub struct Asking<'a> {
     pub context: &'a Context,
     pub parity: u8,
+    /// How long a cut may last.
+    pub silence: Duration,
     pub question: Question,
     pub ask: Ask<'a>,
     /// While this is set, a server that is away is waited for without a limit.
@@ -114,14 +118,23 @@ impl<'a> Inquiry<'a> {
     }
 
     fn ask(&mut self, server: ServerId) {
-        let Asking { context: Context { host, servers, .. }, question, ask, .. } = self.asking;
+        let Asking { context, silence, question, ask, .. } = self.asking;
+        let Context { host, servers, .. } = context;
         let Share { unanswered, batch, .. } = self.shares[&server];
         let is_in_batches = question == Question::Read && self.findings.has_seen_restart;
         let count = if is_in_batches { batch.min(unanswered.len()) } else { unanswered.len() };
         let asked = host.now();
-        let answer = ask(unanswered[..count].iter().copied().copied().collect());
+        let was_down = servers.is_down(server);
+        let ask = move || ask(unanswered[..count].iter().copied().copied().collect());
         let news = async move {
-            let lacking = answer.await;
+            let mut lacking = ask().await;
+            for _ in 0..MOST_FRUITLESS_RETURNS {
+                let has_gone_silent = !was_down && lacking.values().any(Option::is_none);
+                if !has_gone_silent || !is_back_from_cut(context, server, silence).await {
+                    break;
+                }
+                lacking = ask().await;
+            }
             let was_away = lacking.values().any(Option::is_none)
                 && servers.peer(server).is_ok_and(|peer| peer.was_away(asked));
             (server, if was_away { News::Away(lacking) } else { News::Answered(count, lacking) })

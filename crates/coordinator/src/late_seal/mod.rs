@@ -3,6 +3,7 @@
 //! [`Answers`] decides when the parts of such a server are rebuilt instead. That races the server's own
 //! answer. A rebuild that fails is forgotten, and the answer is then waited for as usual.
 
+mod cuts;
 mod inquiry;
 
 use std::collections::BTreeSet;
@@ -17,6 +18,7 @@ use sheaf_core::message::aggregator::Done;
 use sheaf_core::message::server::{MeasureRoom, Probe};
 use sheaf_core::{ServerId, timeouts};
 
+pub use self::cuts::outwait_cut;
 use self::inquiry::{Asking, Inquiry};
 pub use self::inquiry::{Findings, Question, does_parity_cover_absent};
 use crate::attempt::Attempt;
@@ -78,7 +80,8 @@ impl Attempt<'_> {
         let cost = self.hedge_cost(round, question, parts);
         let ask = |parts| -> BoxFuture<'_, _> { Box::pin(ask(parts)) };
         let holds_on = &AtomicBool::new(false);
-        let asking = Asking { context, parity, question, ask: &ask, holds_on };
+        let asking =
+            Asking { context, parity, silence: self.silence, question, ask: &ask, holds_on };
         let mut inquiry = Inquiry::begin(asking, parts, round.findings);
         let mut last_late = LastLate::default();
         loop {
@@ -121,12 +124,14 @@ impl Attempt<'_> {
         let late = LostParts::from_iter(lacking.into_keys());
         events::late_seal(self.id, late.len(), &inquiry.answers.late());
         self.avoided.extend(inquiry.answers.late());
+        self.once_late = &self.once_late - &inquiry.answers.late();
+        let retry = self.retry.clone();
         let rebuild = async {
             let results = self.rebuild(round.machine, &late, round.saves).await;
             holds_on.store(false, Relaxed);
             results.ok()?.into_iter().collect::<Result<_, _>>().ok()
         };
-        let result = race(inquiry.finish(), rebuild).await;
+        let result = race(inquiry.finish(), rebuild, retry.until_a_task_fails()).await;
         last_late.report(self);
         result.map_err(|rebuilt| Overtaken { late, rebuilt })
     }
@@ -171,17 +176,23 @@ impl Attempt<'_> {
     }
 }
 
-/// Gives the `answers`, unless a `rebuild` succeeds before them, or they find something lacking.
+/// Gives the `answers`, unless a `rebuild` succeeds before them, or they find something lacking. Even then
+/// a rebuild is given up once it `falters`, since it may need the late servers, which have now answered.
 async fn race(
     answers: impl Future<Output = UnconfirmedParts>,
     rebuild: impl Future<Output = Option<Vec<Done>>>,
+    falters: impl Future<Output = ()>,
 ) -> Result<UnconfirmedParts, Vec<Done>> {
     let (mut answers, mut rebuild) = (pin!(answers), pin!(rebuild));
     tokio::select! {
         biased;
         lacking = &mut answers => match lacking.is_empty() {
             true => Ok(lacking),
-            false => rebuild.await.map_or(Ok(lacking), Err),
+            false => tokio::select! {
+                biased;
+                rebuilt = rebuild => rebuilt.map_or(Ok(lacking), Err),
+                () = falters => Ok(lacking),
+            },
         },
         rebuilt = &mut rebuild => match rebuilt {
             Some(rebuilt) => Err(rebuilt),

@@ -73,6 +73,8 @@ impl Maintenance {
     /// Stands by in `server`, and maintains the cluster whenever no other server does.
     pub async fn run(&self, server: ServerId) -> Infallible {
         let (context, jobs_are_busy) = (self.context(), AtomicBool::new(false));
+        // An earlier run may have been dropped in its turn, for a new cluster file.
+        (self.report_degraded)(None);
         let mut shortest_turn = Duration::ZERO;
         let mut idle_runs = idle_runs::IdleRuns::default();
         loop {
@@ -150,6 +152,10 @@ impl Maintenance {
             let result = async {
                 let checked = repairer.check_files(round).await?;
                 (self.report_degraded)(Some(repairer.degraded_bytes()));
+                // Aggregators would put rebuilt stripes on servers that this one cannot ask.
+                if may_leave && self.context().servers.any_misidentified() {
+                    return Ok(false);
+                }
                 repairer.repair_files(checked).await
             };
             let result = result.await;

@@ -7,7 +7,7 @@
 //!
 //! A file whose manifests do not fit in one [`ManifestBatch`] takes several such attempts.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
@@ -23,6 +23,7 @@ use super::degraded_files::DegradedFiles;
 use super::manifest_batch::ManifestBatch;
 use super::round_timer::Round;
 use crate::attempt::Attempt;
+use crate::client::DegradedFile;
 use crate::{Context, StoreClient};
 
 /// Repair counts as stuck after this many ticks. A server that restarts is back sooner.
@@ -37,6 +38,8 @@ pub struct Repairer<'a> {
     jobs_are_busy: &'a AtomicBool,
     snapshot: Snapshot,
     degraded: DegradedFiles,
+    /// The other files that lack redundancy by the cluster file. Repair waits until the catalog has its list.
+    crowded: BTreeMap<FileName, DegradedFile>,
     /// Since when repairs have mended nothing while some server was out of reach.
     stuck_since: Option<Duration>,
     /// When the other servers were last asked for the lists in their cluster files.
@@ -54,6 +57,7 @@ impl<'a> Repairer<'a> {
             jobs_are_busy,
             snapshot,
             degraded,
+            crowded: BTreeMap::new(),
             stuck_since: None,
             compared_at,
             times_outvoted: 0,
@@ -65,7 +69,7 @@ impl<'a> Repairer<'a> {
     }
 
     pub fn degraded_bytes(&self) -> u64 {
-        self.degraded.files.values().map(|file| file.bytes).sum()
+        self.degraded.files.values().chain(self.crowded.values()).map(|file| file.bytes).sum()
     }
 
     /// Whether the last round showed this server's cluster file to be out of date.
@@ -86,7 +90,8 @@ impl<'a> Repairer<'a> {
         if host.now() < self.compared_at + tick * COMPARE_TICKS {
             return;
         }
-        let answers = servers.copy_positions(tick).await;
+        let mut answers = servers.copy_positions(tick).await;
+        answers.retain(|id, answer| policy.counts_on(*id, &answer.identity));
         let has_quorum = |list: &Roster| {
             let in_favour = answers.iter().filter(|(_, answer)| answer.listed == *list);
             policy.quorums().copies(&in_favour.map(|(id, _)| *id).collect()) == Copies::Durable
@@ -109,7 +114,7 @@ impl<'a> Repairer<'a> {
 
     /// Checks the files that may have gained or lost redundancy, and gives their names.
     pub async fn check_files(&mut self, round: Round) -> Result<BTreeSet<FileName>, SheafError> {
-        let Self { client, snapshot, degraded, .. } = self;
+        let Self { client, snapshot, degraded, crowded, .. } = self;
         let Context { ledger, servers, .. } = &client.context;
         if round.checks_everything {
             degraded.check_all_again();
@@ -127,6 +132,10 @@ impl<'a> Repairer<'a> {
         }
         let names = degraded.take_files_to_check(snapshot, update, states, round.retries);
         degraded.files.extend(client.degraded_files(snapshot, &names).await);
+        crowded.retain(|name, _| !names.contains(name) && snapshot.files.contains_key(name));
+        let rest =
+            names.iter().filter(|name| !degraded.files.contains_key(*name)).cloned().collect();
+        crowded.extend(client.crowded_by_own_list(snapshot, &rest).await);
         Ok(names)
     }
 

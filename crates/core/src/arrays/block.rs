@@ -35,7 +35,9 @@ impl Block {
 
     /// Only `count` cells along each axis, after the first `start`. They are this rank's own.
     pub fn part(self, start: &[u64], count: &[u64]) -> Self {
-        Self { start: start.to_vec(), count: count.to_vec(), is_replicated: false, ..self }
+        // An empty block lies nowhere. The last of equal shards may start past the end.
+        let start = if count.contains(&0) { vec![0; start.len()] } else { start.to_vec() };
+        Self { start, count: count.to_vec(), is_replicated: false, ..self }
     }
 
     /// With so many cells around it in memory, which are neither saved nor loaded.

@@ -17,9 +17,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Arrangement, Array, Block, Cells, Contents, MAX_ARRAYS};
-use crate::Rank;
 use crate::codec::{at_most, checked};
 use crate::digest::Digest;
+use crate::{Rank, SheafError, Status};
 
 /// The most blocks that one call tells all ranks of.
 pub(super) const SURVEY_PAGE: usize = 2048;
@@ -88,17 +88,6 @@ pub struct SurveyedBlock {
     /// The array's place in the checkpoint's list.
     pub(super) array: usize,
     pub(super) cells: Cells,
-}
-
-/// A replicated array whose cells differ between ranks.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Dissent<'a> {
-    /// The array.
-    pub array: &'a Array,
-    /// The lowest rank that lists it.
-    pub lowest: Rank,
-    /// A rank whose cells are not that one's.
-    pub other: Rank,
 }
 
 /// The arrays and metadata that some ranks list, and how they hold them.
@@ -200,19 +189,16 @@ impl Inventory {
         Digest::of_items(held.filter(|held| matches!(held, Held::InBlocks { .. })))
     }
 
-    /// The replicated arrays.
-    pub fn replicated(&self) -> impl Iterator<Item = &Array> {
-        let whole = self.iter().filter(|(_, holders)| matches!(holders.held, Held::Whole { .. }));
-        whole.map(|(array, _)| array)
-    }
-
-    /// The replicated arrays whose cells differ between ranks.
-    pub fn dissents(&self) -> impl Iterator<Item = Dissent<'_>> {
-        self.iter().filter_map(|(array, holders)| match holders.held {
-            Held::Whole { dissenter: Some(other), .. } => {
-                Some(Dissent { array, lowest: holders.lowest, other })
-            }
-            _ => None,
+    /// Refuses a save whose ranks give one replicated array different cells. A restart would give
+    /// some of them a value that they never had.
+    pub fn check_replicated(&self) -> Result<(), SheafError> {
+        self.iter().try_for_each(|(array, Holders { lowest, held, .. })| match held {
+            Held::Whole { dissenter: Some(other), .. } => Err(Status::Invalid.because(format!(
+                "ranks disagree: rank {lowest} and rank {other} give different values for {array}, \
+                 of which a checkpoint has one. If only one rank's value counts, list it on that \
+                 rank alone. If each rank's does, give each a block of a larger array"
+            ))),
+            _ => Ok(()),
         })
     }
 

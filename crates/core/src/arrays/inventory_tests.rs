@@ -111,8 +111,8 @@ fn a_dissenter_differs_from_the_lowest_rank_in_whatever_order_they_merge() {
     let values = [5, 5, 6];
     for order in [[0, 1, 2], [1, 2, 0], [2, 0, 1]] {
         let job = merged(order.map(|rank| listed(rank, &seed, values[rank])));
-        let dissent = job.dissents().next().unwrap();
-        assert_eq!([dissent.lowest, dissent.other], [Rank(0), Rank(2)]);
+        let refusal = job.check_replicated().unwrap_err();
+        assert!(refusal.message.contains("rank 0 and rank 2"), "{refusal}");
     }
 }
 

@@ -14,7 +14,6 @@ mod inventory;
 #[cfg(test)]
 mod inventory_tests;
 mod metadata;
-mod replicas;
 #[cfg(test)]
 mod tests;
 
@@ -28,9 +27,8 @@ pub use self::block::{Block, Rows};
 use self::cells::Cells;
 pub use self::declaration::Declaration;
 pub use self::gaps::{Gap, Survey};
-pub use self::inventory::{Dissent, Inventory, SurveyedBlock};
+pub use self::inventory::{Inventory, SurveyedBlock};
 pub use self::metadata::{ArrayMetadata, Attributes, Metadata, Value};
-pub use self::replicas::SavedReplicas;
 use crate::MAX_FILE_SIZE;
 use crate::codec::{at_most, checked};
 
@@ -121,6 +119,13 @@ impl Array {
         self.bytes() / self.element.size()
     }
 
+    /// Whether they are the same, but for orders that lay out their cells alike.
+    fn is_laid_out_like(&self, other: &Self) -> bool {
+        let long_axes = self.shape.iter().filter(|cells| **cells > 1).count();
+        (&self.name, self.element, &self.shape) == (&other.name, other.element, &other.shape)
+            && (self.order == other.order || long_axes < 2)
+    }
+
     fn is_sound(&self) -> bool {
         is_printable_name(&self.name) && self.shape.len() <= MAX_AXES
     }
@@ -185,6 +190,12 @@ impl Contents {
         Self { arrays: self.arrays.clone(), metadata: None }
     }
 
+    /// Whether both have the same arrays, with every cell in the same place.
+    pub fn is_laid_out_like(&self, other: &Self) -> bool {
+        let mut pairs = self.arrays.iter().zip(other.arrays.iter());
+        self.arrays.len() == other.arrays.len() && pairs.all(|(a, b)| a.is_laid_out_like(b))
+    }
+
     /// The dimension names and attributes.
     pub fn metadata(&self) -> &Metadata {
         self.metadata.as_deref().unwrap_or(Metadata::none())
@@ -235,7 +246,7 @@ impl Contents {
     pub fn locate<'a>(&self, wanted: impl Iterator<Item = &'a Array>) -> Result<Vec<u64>, String> {
         let placed: Vec<_> = self.iter().collect();
         let locate = |wanted: &Array| match self.position(&wanted.name).map(|index| placed[index]) {
-            Ok((array, offset)) if array == wanted => Ok(offset),
+            Ok((array, offset)) if array.is_laid_out_like(wanted) => Ok(offset),
             Ok((array, _)) if array.order != wanted.order => Err(format!(
                 "it asks for {wanted} in {:?} order, but the checkpoint has {array} \
                      in {:?} order",

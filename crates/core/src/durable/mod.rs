@@ -200,6 +200,11 @@ impl MakeDurable {
         self.servers.to_avoid()
     }
 
+    /// Those of them that have only been late. Tasks that fail without those may use them after all.
+    pub fn only_late_servers(&self) -> BTreeSet<ServerId> {
+        self.servers.only_late()
+    }
+
     /// One task for each segment that has a `lost` part. Nothing refers to what these tasks write
     /// until their results are handled, so they may be abandoned at any point.
     pub fn rebuild_tasks(&self, lost: &LostParts) -> Vec<Task> {

@@ -40,6 +40,10 @@ impl ServerStates {
         &self.failing | &self.late
     }
 
+    pub fn only_late(&self) -> BTreeSet<ServerId> {
+        &self.late - &self.failing
+    }
+
     pub fn note_late(&mut self, servers: impl IntoIterator<Item = ServerId>) {
         self.late.extend(servers);
     }

@@ -7,8 +7,9 @@
 //!   [replaces](KeptCheckpoint::replaces) it.
 
 use std::collections::BTreeMap;
+use std::num::NonZero;
 
-use super::{FilePolicy, Outline};
+use super::{FilePolicy, FolderOptions, Outline};
 use crate::draft::DraftOrigin;
 use crate::records::{ExpiredSeries, File, KeptCheckpoint};
 use crate::{AttemptId, Checkpoint, FileName, ObjectId, SheafError, Status};
@@ -31,7 +32,7 @@ pub struct Description {
     /// The draft that it was made from, if the close of a file committed it.
     pub origin: Option<DraftOrigin>,
     /// An earlier checkpoint that may have raised `keep`, and had lost its description before any
-    /// other could learn that. Nothing expires while its directory is there.
+    /// other could learn that. Nothing expires while its directory is there without one.
     pub keep_lost_with: Option<Checkpoint>,
 }
 
@@ -133,6 +134,38 @@ pub enum Condition {
     Unknown,
 }
 
+/// What is known of how many checkpoints an older one asks its file to keep.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Asks {
+    /// Its description or its outline says.
+    ToKeep(NonZero<u32>),
+    /// Its description has not answered, and may yet.
+    Late,
+    /// Its description is damaged, or closed to this user.
+    Lost,
+}
+
+impl Asks {
+    /// Whether checkpoint `number` may ask to keep more than the `newest` does, so that a job with these
+    /// `options` must let none expire.
+    pub fn may_exceed(
+        self,
+        number: Checkpoint,
+        newest: &Description,
+        options: FolderOptions,
+    ) -> bool {
+        match self {
+            Self::ToKeep(keep) => keep > newest.policy.keep,
+            Self::Late => true,
+            // Waiting would not help, so its successor's word or the job's has to do.
+            Self::Lost => {
+                let is_unheard = !newest.follows(number) && options.keep.is_none();
+                is_unheard || newest.keep_lost_with == Some(number)
+            }
+        }
+    }
+}
+
 /// Decides which checkpoints expire after a commit. It is told of each in turn, the newest first.
 #[derive(Debug)]
 pub struct Expiry {
@@ -143,7 +176,7 @@ pub struct Expiry {
 }
 
 impl Expiry {
-    /// The rule for a file that has this `policy`. The checkpoint just `committed` counts as whole.
+    /// The rule for a file that has this `policy`. It holds only if the checkpoint just `committed` is whole.
     pub fn new(policy: FilePolicy, committed: &KeptCheckpoint) -> Self {
         Self { wanted: policy.keep.get() - 1, replaced_from: committed.first_number() }
     }
@@ -185,8 +218,6 @@ impl Description {
 
 #[cfg(test)]
 mod tests {
-    use std::num::NonZero;
-
     use super::Condition::*;
     use super::*;
     use crate::folder::Format;
@@ -266,6 +297,24 @@ mod tests {
         assert_eq!(expiring(2, 0, &[from(9), from(8)]), [false, true]);
         let older = [Incomplete, Unknown, from(7), from(6)];
         assert_eq!(expiring(2, 0, &older), [false, false, false, true]);
+    }
+
+    #[test]
+    fn nothing_stands_in_for_a_late_description_but_its_answer() {
+        let newest = whole(20, Some(&whole(10, None))).description.unwrap();
+        let options = FolderOptions { keep: NonZero::new(2), ..FolderOptions::default() };
+        let may_exceed = |asks: Asks| asks.may_exceed(Checkpoint(10), &newest, options);
+        assert!(may_exceed(Asks::Late) && may_exceed(Asks::ToKeep(policy(3).keep)));
+        assert!(!may_exceed(Asks::Lost) && !may_exceed(Asks::ToKeep(policy(2).keep)));
+    }
+
+    #[test]
+    fn a_lost_description_holds_up_the_expiry_only_until_it_is_back() {
+        let newest = whole(20, Some(&damaged(10))).description.unwrap();
+        let newest = Description { keep_lost_with: damaged(10).keep_lost_with(), ..newest };
+        let may_exceed =
+            |asks: Asks| asks.may_exceed(Checkpoint(10), &newest, FolderOptions::default());
+        assert!(may_exceed(Asks::Lost) && !may_exceed(Asks::ToKeep(policy(2).keep)));
     }
 
     #[test]

@@ -6,6 +6,7 @@
 //! | --- | --- |
 //! | `FILE.sheaf/N/description` | what checkpoint N is, and which files it needs |
 //! | `FILE.sheaf/N/OBJECT` | a segment, a manifest or a flat image. An inherited one is a hard link |
+//! | `FILE.sheaf/N/damaged@ATTEMPT` | a note that somebody has met rot in this checkpoint |
 //! | `FILE.sheaf/sheaf-keep-N` | an empty file: what going back has removed had raised `keep` to N |
 //! | `FILE` | the newest checkpoint of a flat file: a hard link to its image |
 //! | `FILE.sheaf.json` | where its named arrays are, if it has had any |
@@ -15,18 +16,20 @@
 //! | path under `FILE.sheaf/.work/` | contents |
 //! | --- | --- |
 //! | `save-TICKET/` | a checkpoint that is being built |
+//! | `save-TICKET@*/` | one that has had the turn for too long, and may ask for it again |
 //! | `turn/TICKET/` | who may change the file's directories now |
 //! | `won-TICKET@*` | a success that a job of another store has found |
+//! | `drafts/DRAFT@TICKET/` | an open of the file through MPI-IO: its objects and its records |
 //! | `trash-*/` | what is being deleted |
 //!
 //! | path under `.sheaf/` | contents |
 //! | --- | --- |
 //! | `jobs/` | for each job that is joining, its root's address and its secret |
 //! | `runs/RUN/` | the outcomes of a run's last calls, and its last sign of life |
-//! | `changing/HASH` | the name of a file that may have a `.work` |
-//! | `drafts/DRAFT/TICKET/` | a file that is open through MPI-IO: its objects and its records |
+//! | `changing/HASH` | that a file may have a `.work`, and a clue to its directory |
+//! | `drafts/DRAFT/TICKET` | where a draft lies, which only its job's user can read |
 //! | `reads/` | which checkpoints in `SHEAF_FROM` a job has read through MPI-IO |
-//! | `damaged/` | the checkpoints in which jobs have met rot |
+//! | `damaged/` | the checkpoints in which rot was met by somebody who could not write there |
 //! | `reserve/` | room for recording outcomes when the file system is full |
 
 use std::fmt;
@@ -45,11 +48,11 @@ pub const RUNS_DIR: &str = ".sheaf/runs";
 pub const CHANGING_DIR: &str = ".sheaf/changing";
 /// The directory in which earlier versions prepared the changes to all files.
 pub const OLD_WORK_DIR: &str = ".sheaf/files";
-/// The directory that has one directory for each draft.
+/// The directory in which a job finds its drafts by their names.
 pub const DRAFTS_DIR: &str = ".sheaf/drafts";
 /// The directory of the notes of what jobs have read in `SHEAF_FROM`.
 pub const READS_DIR: &str = ".sheaf/reads";
-/// The directory of the notes of rot that jobs have met.
+/// The directory of the notes of rot whose writers could not put them in the checkpoint's directory.
 pub const DAMAGED_DIR: &str = ".sheaf/damaged";
 /// The directory of the files that only take up room.
 pub const RESERVE_DIR: &str = ".sheaf/reserve";
@@ -62,10 +65,14 @@ pub const OLD_CATALOG_DIR: &str = ".sheaf/catalog";
 pub const CHECKPOINTS_SUFFIX: &str = ".sheaf";
 /// The name of a file's [directory of work](work_dir), beside its checkpoints.
 pub const WORK: &str = ".work";
+/// The name of a file's [directory of drafts](drafts_dir), in that of its work.
+pub const DRAFTS: &str = "drafts";
 /// Added to the name of a flat file, this gives the name of the list of its arrays.
 pub const ARRAYS_SUFFIX: &str = ".sheaf.json";
 /// The name of a checkpoint's [description](super::Description) in its directory.
 pub const DESCRIPTION: &str = "description";
+/// What the name of a [`rot_note`] starts with.
+pub const ROT_NOTE: &str = "damaged@";
 
 /// The objects of so many epochs share a directory. A kernel makes the names of one directory one
 /// at a time, so thousands of files can only be linked quickly if they are in many.
@@ -104,12 +111,33 @@ pub fn work_dir_around(path: &str) -> Option<&str> {
     (rest.is_empty() || rest.starts_with('/')).then_some(dir)
 }
 
+/// The directory of the drafts of `file`.
+pub fn drafts_dir(file: &FileName) -> String {
+    format!("{}/{DRAFTS}", work_dir(file))
+}
+
+/// The name of the directory that `ticket` has made for `draft`.
+pub fn draft_dir_name(draft: RunId, ticket: Ticket) -> String {
+    format!("{:016x}@{ticket}", draft.0)
+}
+
+/// The reverse of [`draft_dir_name`].
+pub fn parse_draft_dir(name: &str) -> Option<(RunId, Ticket)> {
+    let (draft, ticket) = name.split_once('@')?;
+    parse_run(draft).zip(Ticket::parse(ticket))
+}
+
 /// The file that says that `file` may have a [`work_dir`].
 pub fn hint_path(file: &FileName) -> String {
     format!("{CHANGING_DIR}/{}", Digest::of_bytes(file.as_str().as_bytes()))
 }
 
-/// The note that a job has met rot in the checkpoint of `file` that `attempt` has saved as `number`.
+/// The note that somebody has met rot in the checkpoint that `attempt` has saved, whose directory is `dir`.
+pub fn rot_note(dir: &str, attempt: AttemptId) -> String {
+    format!("{dir}/{ROT_NOTE}{:016x}.{}", attempt.run.0, attempt.call.0)
+}
+
+/// Stands in for the [`rot_note`] of checkpoint `number` of `file`, if that cannot be written.
 pub fn damage_note(file: &FileName, number: Checkpoint, attempt: AttemptId) -> String {
     let file = Digest::of_bytes(file.as_str().as_bytes());
     format!("{DAMAGED_DIR}/{file}@{number}@{:016x}-{}", attempt.run.0, attempt.call.0)

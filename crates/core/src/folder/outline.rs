@@ -22,19 +22,33 @@ pub struct Outline {
     pub manifest: ObjectId,
     /// How many checkpoints its file keeps.
     keep: NonZero<u32>,
-    /// See [`Description::earlier`]. Of very many, the oldest count as one without gaps.
+    /// See [`Description::earlier`].
     pub earlier: Vec<ExpiredSeries>,
     /// See [`Description::keep_lost_with`].
     pub keep_lost_with: Option<Checkpoint>,
+    /// Whether the oldest series count as one without gaps. A mark shows that by how many it has.
+    #[serde(skip)]
+    is_abridged: bool,
 }
 
 impl Outline {
-    /// A flat checkpoint has none. Its image is on many targets, so its successor needs them anyway.
+    /// The outline for the mark of the checkpoint that has this `description`.
     pub fn of(description: &Description) -> Option<Self> {
+        Self::exact(description).map(Self::abridged)
+    }
+
+    /// A flat checkpoint has none. Its image is on many targets, so its successor needs them anyway.
+    pub fn exact(description: &Description) -> Option<Self> {
         let FilePolicy { format: Format::Segments, keep } = description.policy else { return None };
         let mut parts = description.checkpoint.root.parts.iter().map(|part| part.object);
         let manifest = parts.find(|object| object.attempt == description.checkpoint.attempt)?;
-        let all = &description.earlier;
+        let (earlier, keep_lost_with) = (description.earlier.clone(), description.keep_lost_with);
+        Some(Self { manifest, keep, earlier, keep_lost_with, is_abridged: false })
+    }
+
+    /// The same outline, in so few bytes that it fits in a mark.
+    pub fn abridged(self) -> Self {
+        let all = &self.earlier;
         let (oldest, newest) = all.split_at(all.len().saturating_sub(MOST_SERIES));
         let merged = (oldest.first().zip(oldest.last())).map(|(first, last)| ExpiredSeries {
             first: first.first,
@@ -42,7 +56,12 @@ impl Outline {
             step: 1,
         });
         let earlier = merged.into_iter().chain(newest.iter().copied()).collect();
-        Some(Self { manifest, keep, earlier, keep_lost_with: description.keep_lost_with })
+        Self { earlier, is_abridged: merged.is_some(), ..self }
+    }
+
+    /// Whether it has all that the description of the next checkpoint takes over.
+    pub fn is_exact(&self) -> bool {
+        !self.is_abridged
     }
 
     /// The policy of its file.
@@ -77,6 +96,7 @@ impl DirMark {
     pub fn decode(bytes: &[u8], number: Checkpoint) -> Self {
         let Some((lowest, rest)) = bytes.split_first_chunk() else { return Self::default() };
         let outline = decode::<Outline>(rest).ok().filter(|outline| outline.may_precede(number));
+        let outline = outline.map(Outline::abridged);
         Self { lowest: Checkpoint(u64::from_be_bytes(*lowest)), outline }
     }
 }
@@ -114,6 +134,17 @@ mod tests {
         let is_known = |number| earlier.iter().any(|series| series.contains(number));
         assert!(description.earlier.iter().all(|it| is_known(it.first) && is_known(it.last)));
         assert!(!is_known((999 << 50) + 1));
+    }
+
+    #[test]
+    fn a_mark_says_whether_its_history_is_exact() {
+        let series = |at: u64| ExpiredSeries { first: at * 100, last: at * 100 + 6, step: 3 };
+        for count in 0..2 * MOST_SERIES {
+            let description = description((1..=count as u64).map(series));
+            let mark = DirMark { outline: Outline::of(&description), ..DirMark::default() };
+            let read = DirMark::decode(&mark.encode(), Checkpoint(u64::MAX)).outline.unwrap();
+            assert_eq!(read.is_exact(), read.earlier == description.earlier, "{count}");
+        }
     }
 
     #[test]

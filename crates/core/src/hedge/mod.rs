@@ -6,11 +6,13 @@
 //! crate only carries out their actions.
 
 mod last_resort;
+mod out_of_touch;
 mod read;
 mod stuck_files;
 mod write;
 
 pub use self::last_resort::LastResort;
+pub use self::out_of_touch::OutOfTouch;
 pub use self::read::{FetchId, GroupRead, ReadAction, ReadEvent, StoreError, TimerId};
 pub use self::stuck_files::{Running, StuckFiles};
 pub use self::write::{GroupWrite, WriteAction};

@@ -8,10 +8,13 @@
 //! - Nothing here fails a save.
 //! - Beyond a few, each restart that has not yet helped doubles every limit. So a file system that has
 //!   stopped altogether gets few more files, and one that crawls is in time in the end.
+//! - That puts off a task's first restart only so far. Stuck tasks may hold all the windows of their
+//!   node, and no restart can then help until they too have begun again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::plan::COMPARABLE_SIZES;
 use crate::{Cluster, timeouts};
 
 /// A call may take this many times as long as a whole task usually does, once half are done.
@@ -27,6 +30,8 @@ const LEAST_STRIPES: f64 = 20.0;
 /// So many finished tasks allow one more restart that doubles nothing.
 const TASKS_PER_RESTART: usize = 8;
 const MOST_DOUBLINGS: usize = 16;
+/// Once any task has begun again, one that has not gets at most this many times the usual limit.
+const MOST_DELAY_OF_FIRST_RESTART: u32 = 16;
 
 /// What the tasks of one save have shown of the file system.
 #[derive(Debug)]
@@ -34,10 +39,13 @@ pub struct StuckFiles {
     stripe: u64,
     /// A smaller task takes no less time.
     least_bytes: u64,
-    /// The seconds that each finished task took for a byte, sorted.
-    paces: Vec<f64>,
+    /// The seconds that each finished task took for a byte, sorted, each with the task's bytes.
+    paces: Vec<(f64, u64)>,
+    /// The same of the largest.
+    largest: (f64, u64),
     /// How often each unfinished task has begun again.
     restarts: BTreeMap<usize, usize>,
+    has_any_restarted: bool,
 }
 
 /// The tasks that are running.
@@ -56,48 +64,87 @@ impl StuckFiles {
             stripe: cluster.stripe,
             least_bytes: cluster.group_bytes() / 2,
             paces: Vec::new(),
+            largest: (0.0, 0),
             restarts: BTreeMap::new(),
+            has_any_restarted: false,
         }
     }
 
     /// Takes note that a grant of `task` `took` so long to write `bytes`.
     pub fn finished(&mut self, task: usize, bytes: u64, took: Duration) {
-        let pace = took.as_secs_f64() / bytes.max(self.least_bytes) as f64;
-        self.paces.insert(self.paces.partition_point(|other| *other < pace), pace);
+        let bytes = bytes.max(self.least_bytes);
+        let pace = took.as_secs_f64() / bytes as f64;
+        self.paces.insert(self.paces.partition_point(|other| other.0 < pace), (pace, bytes));
+        if bytes > self.largest.1 {
+            self.largest = (pace, bytes);
+        }
         self.restarts.remove(&task);
     }
 
     /// Takes note that `task` begins again.
     pub fn restarted(&mut self, task: usize) {
         *self.restarts.entry(task).or_default() += 1;
+        self.has_any_restarted = true;
+    }
+
+    /// Whether `task` has begun again, and is unfinished.
+    pub fn has_restarted(&self, task: usize) -> bool {
+        self.restarts.contains_key(&task)
+    }
+
+    /// Whether enough tasks have ended to say anything of those that are `running`.
+    pub fn knows_pace(&self, running: Running) -> bool {
+        3 * self.paces.len() >= running.tasks
     }
 
     /// How long one call may take, in a `task` of so many `bytes`, before its file is given up.
     pub fn limit(&self, task: usize, bytes: u64, running: Running) -> Duration {
         let finished = self.paces.len();
         let time_of_place = |place: usize| {
-            let pace = self.paces.get(place).copied().unwrap_or(0.0);
+            let pace = self.paces.get(place).map_or(0.0, |(pace, _)| *pace);
             Duration::from_secs_f64(pace * bytes.max(self.least_bytes) as f64)
         };
         let usual = time_of_place(finished / 2);
-        let is_late_and_alone =
-            self.restarts.contains_key(&task) && finished >= CROWD * running.tasks;
+        let usual_limit = usual.mul_f64(USUAL_TASKS).max(timeouts::FOLDER_LATE_CALL);
+        let is_late_and_alone = self.has_restarted(task) && finished >= CROWD * running.tasks;
         let limit = if is_late_and_alone {
             // The usual task has queued behind many others, which this one has no need to.
             let quick = time_of_place(finished / ONE_QUICK_IN);
             quick.mul_f64(USUAL_TASKS).max(timeouts::FOLDER_LATE_SMALL_FILE)
         } else if finished >= running.tasks {
-            usual.mul_f64(USUAL_TASKS).max(timeouts::FOLDER_LATE_CALL)
-        } else if 3 * finished >= running.tasks {
+            usual_limit
+        } else if self.knows_pace(running) {
             usual.mul_f64(EARLY_TASKS).max(timeouts::FOLDER_LATE_CALL * 2)
         } else {
-            let seconds = running.bytes as f64 / self.stripe as f64 / LEAST_STRIPES;
-            let unmeasured = timeouts::FOLDER_FIRST_LATE_CALL + Duration::from_secs_f64(seconds);
-            usual.mul_f64(EARLY_TASKS).max(unmeasured)
+            usual.mul_f64(EARLY_TASKS).max(self.unmeasured_limit(running))
         };
+        let least = self.least_limit(bytes, running);
+        let limit = limit.max(least);
         let free_restarts = finished.min(2) + finished / TASKS_PER_RESTART;
         let doublings = self.restarts.values().sum::<usize>().saturating_sub(free_restarts);
-        limit.saturating_mul(1 << doublings.min(MOST_DOUBLINGS))
+        let doubled = limit.saturating_mul(1 << doublings.min(MOST_DOUBLINGS));
+        match self.has_any_restarted && !self.has_restarted(task) {
+            true => doubled.min(usual_limit * MOST_DELAY_OF_FIRST_RESTART).max(least),
+            false => doubled,
+        }
+    }
+
+    fn unmeasured_limit(&self, running: Running) -> Duration {
+        let seconds = running.bytes as f64 / self.stripe as f64 / LEAST_STRIPES;
+        timeouts::FOLDER_FIRST_LATE_CALL + Duration::from_secs_f64(seconds)
+    }
+
+    /// What a task of so many `bytes` gets in any case, if the usual task is too small to compare it with.
+    fn least_limit(&self, bytes: u64, running: Running) -> Duration {
+        let is_comparable = |other: u64| bytes / COMPARABLE_SIZES <= other;
+        let (pace, largest) = self.largest;
+        if self.paces.get(self.paces.len() / 2).is_none_or(|(_, usual)| is_comparable(*usual)) {
+            Duration::ZERO
+        } else if is_comparable(largest) {
+            Duration::from_secs_f64(pace * bytes as f64 * USUAL_TASKS)
+        } else {
+            self.unmeasured_limit(running)
+        }
     }
 }
 
@@ -135,6 +182,15 @@ mod tests {
     }
 
     #[test]
+    fn small_tasks_say_nothing_about_a_large_one() {
+        let mut files = after(8, SECOND / 100);
+        let running = Running { tasks: 1, bytes: 10 * TASK };
+        assert_eq!(files.limit(9, 10 * TASK, running), 20 * SECOND);
+        files.finished(8, 10 * TASK, 8 * SECOND);
+        assert_eq!(files.limit(9, 10 * TASK, running).as_secs_f64().round(), 12.0);
+    }
+
+    #[test]
     fn the_only_task_of_a_save_is_restarted_too() {
         assert_eq!(seconds(&after(0, SECOND), 1), 11.0);
     }
@@ -148,6 +204,14 @@ mod tests {
         let seconds =
             [limit(60, 2), limit(61, 2), limit(60, 30)].map(|it| it.as_secs_f64().round());
         assert_eq!(seconds, [3.0, 30.0, 30.0]);
+    }
+
+    #[test]
+    fn only_a_task_that_has_begun_again_waits_ever_longer() {
+        let mut files = after(8, 2 * SECOND);
+        (8..19).for_each(|task| files.restarted(task));
+        let limit = |task| files.limit(task, TASK, Running { tasks: 8, bytes: TASK });
+        assert_eq!([8, 19].map(|task| limit(task).as_secs_f64().round()), [768.0, 48.0]);
     }
 
     #[test]

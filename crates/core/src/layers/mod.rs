@@ -7,6 +7,9 @@
 //! Every save compacts a little, in proportion to what it declares. Stale bytes are then removed as
 //! fast as they are made, and no single save is slow because of them. The ranges to compact follow
 //! the segments that the image has, so it does not matter where the save's cells were cut.
+//!
+//! The exception is a segment that spans many ranges, as a strand does. Nothing of it is freed until all of
+//! those are compacted. So one save does the rest, before the image outgrows the room that it is allowed.
 
 mod append;
 mod live_bytes;
@@ -32,6 +35,10 @@ const READ_FACTOR: u64 = 3;
 const WORTHWHILE: u64 = 10;
 /// With this percentage the stalest range is compacted even if the budget does not allow it.
 const URGENT: u64 = 45;
+/// An image may store this percentage of its live bytes. docs/deploy.md allows 150, and all sizes are estimates.
+const MOST_STORED: u64 = 140;
+/// With a smaller percentage of dead bytes in gathered segments, rewriting all of those gains too little.
+const LEAST_DEAD: u64 = 10;
 /// Each range has its own limit on depth among these, so that ranges which grew
 /// together are not all due together.
 const DEPTHS: std::ops::Range<usize> = 12..17;
@@ -130,6 +137,44 @@ pub fn plan_compactions(
     old: &Manifest,
     cells: &[(ByteRange, CellStats)],
 ) -> Vec<Compaction> {
+    let compactions = plan_with(cluster, old, cells, &[]);
+    match &bands_to_finish(old, &compactions)[..] {
+        [] => compactions,
+        bands => plan_with(cluster, old, cells, bands),
+    }
+}
+
+/// What is left of the gathered bands that `compactions` leave partly dead, if the image is then too large.
+fn bands_to_finish(old: &Manifest, compactions: &[Compaction]) -> Vec<Band> {
+    if !old.bands().any(Band::is_gathered) {
+        return Vec::new();
+    }
+    let kept = stack(old, compactions, std::iter::empty());
+    let dead_in = |band: &Band| {
+        let stored: u64 = band.members().map(|member| member.segment.bytes).sum();
+        stored.saturating_sub(band.estimated_bytes())
+    };
+    let bands = kept.bands().filter(|band| band.is_gathered() && dead_in(band) > 0);
+    let bands = Vec::from_iter(bands.cloned());
+    let dead: u64 = bands.iter().map(dead_in).sum();
+
+    let written_by = |Compaction { range, stats, absorbed, .. }: &Compaction| {
+        (absorbed.estimated_bytes() + stats.bytes).min(range.len())
+    };
+    let written: u64 = compactions.iter().map(written_by).sum();
+    let inherited: u64 = kept.segments().values().map(|segment| segment.bytes).sum();
+    let live = LiveBytes::of(old).bytes_within(ByteRange::ALL);
+    let is_too_large = inherited + written > live / 100 * MOST_STORED;
+    if is_too_large && dead >= live / 100 * LEAST_DEAD { bands } else { Vec::new() }
+}
+
+/// As [`plan_compactions`], where nothing of the bands `to_finish` may be left.
+fn plan_with(
+    cluster: &Cluster,
+    old: &Manifest,
+    cells: &[(ByteRange, CellStats)],
+    to_finish: &[Band],
+) -> Vec<Compaction> {
     let touched = cells.iter().filter(|(_, stats)| stats.bytes > 0);
     let (heavy, light): (Vec<_>, Vec<_>) = touched
         .map(|(range, stats)| (RangeLayers::new(old, *range), stats))
@@ -140,7 +185,7 @@ pub fn plan_compactions(
     let mut stacks: Vec<_> =
         heavy.into_iter().map(|(all, _)| all.compact_up_to(u64::MAX)).collect();
     let budget = READ_FACTOR.saturating_mul(light.iter().map(|(_, stats)| stats.bytes).sum());
-    stacks.extend(due_ranges(cluster, old, &ranges_of(&stacks), budget));
+    stacks.extend(due_ranges(cluster, old, &ranges_of(&stacks), to_finish, budget));
 
     // What is left of the lightly written cells absorbs top layers that are tiny, or about as large
     // as what is written there.
@@ -175,11 +220,13 @@ fn join(cluster: &Cluster, cells: &[(ByteRange, u64)]) -> Vec<ByteRange> {
     runs
 }
 
-/// The ranges outside `taken` that are too deep, and the stalest that `budget` bytes of reading allow.
+/// The ranges outside `taken` that are too deep or have a band `to_finish`, and the stalest that `budget` bytes
+/// of reading allow.
 fn due_ranges(
     cluster: &Cluster,
     old: &Manifest,
     taken: &[ByteRange],
+    to_finish: &[Band],
     mut budget: u64,
 ) -> Vec<RangeLayers> {
     let (live_bytes, coverage) = (LiveBytes::of(old), Coverage::of(old));
@@ -197,7 +244,9 @@ fn due_ranges(
     stacks.sort_by_key(|(staleness, _)| Reverse(*staleness));
     for (place, (staleness, stack)) in stacks.iter_mut().enumerate() {
         let is_affordable = *staleness >= WORTHWHILE && stack.bytes() / 2 < budget;
-        if is_affordable || (place == 0 && *staleness >= URGENT) {
+        let must_finish =
+            to_finish.iter().any(|band| band.ranges_within(stack.range).next().is_some());
+        if is_affordable || must_finish || (place == 0 && *staleness >= URGENT) {
             stack.depth = stack.layers.len();
             budget = budget.saturating_sub(stack.bytes());
         }

@@ -126,3 +126,17 @@ fn a_sliver_does_not_pin_a_segment() {
         plan_compactions(&cluster(10, 8), &Manifest { layers: vec![vec![sliver]] }, &[]);
     assert_eq!(compactions[0].absorbed.estimated_bytes(), 100);
 }
+
+#[test]
+fn updates_over_strands_leave_no_image_too_large() {
+    let all = ByteRange::at(0, 2048 * MIB);
+    let strand = |number| Member {
+        segment: segment(number, all, all.len() / 4),
+        owner: Some(Fingerprint { key: KEY, product: [number as u8; 16] }),
+    };
+    let image = Manifest { layers: vec![vec![Band::new(vec![all], (0..4).map(strand).collect())]] };
+    let series = || Series { size: all.len(), image: image.clone(), segments: 4 };
+    series().bears(20_000, 150, |_| all);
+    series().bears(83_000, 150, |_| all);
+    series().bears(1_000_000, 150, |round| ByteRange::at(round % 16 * 128 * MIB, 128 * MIB));
+}

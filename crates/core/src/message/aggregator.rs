@@ -51,6 +51,8 @@ pub struct RunTask {
     /// Whether full servers may be worked around with narrower groups, which take more space.
     /// Otherwise the task fails, and the coordinator first frees what it can.
     pub may_narrow: bool,
+    /// Whether a storage target may be stuck, so that each new file is tried before it gets a window.
+    pub tries_files: bool,
     /// How it writes, if it writes to a folder.
     pub format: Format,
     /// Whether it compresses what it saves.
@@ -64,6 +66,9 @@ pub struct RunTask {
     /// The bytes of all the attempt's tasks of this kind. This is used to show progress, and to tell
     /// a small call from a large one.
     pub goal: u64,
+    /// For how long the task outlives a broken link. Unless this is zero, the request may be sent again on
+    /// another link, and is then answered by the task that is running. Only a leader's aggregator can do that.
+    pub patience: Duration,
 }
 
 checked! {
@@ -76,6 +81,17 @@ impl RunTask {
     /// The name of one of the segments that the task writes.
     pub fn object(&self, serial: u32) -> ObjectId {
         ObjectId { attempt: self.attempt, epoch: self.epoch, serial }
+    }
+
+    /// For how long the task waits for a node that it cannot reach. Most tasks are small, and had better make way
+    /// for others. But one in strands is all that a node has, and one that fails in a flat image has that copied.
+    pub fn patience_with_nodes(&self) -> Duration {
+        let is_costly = match &*self.task {
+            Task::Save(cell) => cell.in_strands || self.format == Format::Flat,
+            Task::Load(cell) => cell.in_strands,
+            _ => false,
+        };
+        if is_costly { self.patience } else { Duration::ZERO }
     }
 }
 
@@ -91,9 +107,9 @@ pub struct IntroduceMember(pub NodeId);
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct PassOn(pub NodeId, pub RunTask);
 
-/// Has a deputy ask the aggregator of a node about a late file. The reply is `None` if that does not answer.
+/// Has a deputy ask the aggregator of a node about a grant. The reply is `None` if that does not answer.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct FindMembersLateFile(pub NodeId, pub FindLateFile);
+pub struct CheckMembersGrant(pub NodeId, pub CheckGrant);
 
 /// Why a deputy has no answer from an aggregator.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -123,6 +139,8 @@ pub enum Task {
     /// In a folder, link segments that a save inherits into its directory, read them and sync them. The result
     /// has those that must be copied.
     Inherit(Vec<Arc<Segment>>),
+    /// In a folder, read segments that a save has written and synced.
+    ReadBack(Vec<Arc<Segment>>),
 }
 
 impl Task {
@@ -136,7 +154,7 @@ impl Task {
         match self {
             Self::Save(cell) | Self::Load(cell) | Self::Check(cell) => Some(cell),
             Self::Scatter(cell, ..) | Self::Clear(cell, _) => Some(cell),
-            Self::Inherit(_) => None,
+            Self::Inherit(_) | Self::ReadBack(_) => None,
             Self::Rebuild(.., cell) => cell.as_ref(),
         }
     }
@@ -237,21 +255,30 @@ impl AggregatorError {
     }
 }
 
-/// Asks which of a grant's files has waited longest for the file system, and how long, if any is waiting.
+/// Asks how a grant is getting on. The reply is `None` if its task is not running.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct FindLateFile {
+pub struct CheckGrant {
     /// The attempt.
     pub attempt: AttemptId,
     /// The grant.
     pub epoch: Epoch,
 }
 
+/// How a running task is getting on.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct GrantStatus {
+    /// How long ago it last moved any bytes, if it ever has.
+    pub last_move: Option<Duration>,
+    /// Which of its files has waited longest for the file system, and how long, if any is waiting.
+    pub late_file: Option<(ObjectId, Duration)>,
+}
+
 requests! {
     64: Introduce => ();
     65: RunTask => Result<Done, AggregatorError>;
-    75: FindLateFile => Option<(ObjectId, Duration)>;
+    75: CheckGrant => Option<GrantStatus>;
     94: Appoint => ();
     95: IntroduceMember => bool;
     96: PassOn => Result<Result<Done, AggregatorError>, NotPassedOn>;
-    97: FindMembersLateFile => <FindLateFile as super::Request>::Reply;
+    97: CheckMembersGrant => <CheckGrant as super::Request>::Reply;
 }

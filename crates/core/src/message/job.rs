@@ -9,10 +9,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{at_most, checked};
+use crate::encoded::Compression;
 use crate::extents::Extents;
 use crate::fingerprint::FingerprintKey;
 use crate::memory::NoMemory;
-use crate::plan::Census;
+use crate::plan::{Census, Domains};
 use crate::records::RunOutcomes;
 use crate::summary::SummaryResult;
 use crate::{AttemptId, ByteRange, Call, NodeId, Outcome, Rank, RunId, SheafError, requests};
@@ -24,7 +25,16 @@ pub const MAX_NODE_RANKS: usize = 1 << 14;
 
 /// A rank greets its node's leader, and learns which run it would be part of.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Greet(pub Rank);
+pub struct Greet(pub Rank, pub JobChoices);
+
+/// The settings of which rank zero's count, whichever rank leads its node.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct JobChoices {
+    /// How a call is split among aggregators.
+    pub domains: Domains,
+    /// Whether saves are compressed.
+    pub compression: Compression,
+}
 
 /// A leader's answer to [`Greet`].
 #[derive(Debug, Clone, Serialize, Deserialize)]

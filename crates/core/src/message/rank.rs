@@ -63,12 +63,21 @@ pub enum StrandWork {
     Load(Vec<Arc<Segment>>),
 }
 
-/// Asks how many bytes a running strand has moved.
+/// Asks how far a running strand has come.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct StrandProgress(pub ObjectId);
+
+/// The bytes of a running strand.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct StrandBytes {
+    /// Those that it has taken from its rank, or given to it.
+    pub moved: u64,
+    /// Those that storage has taken. This grows in smaller steps, and after the last window has begun.
+    pub stored: u64,
+}
 
 requests! {
     80: OfferCores => ();
     81: RunStrand => TaskResult;
-    82: StrandProgress => u64;
+    82: StrandProgress => StrandBytes;
 }

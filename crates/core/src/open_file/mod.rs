@@ -19,6 +19,7 @@
 //! - A close that succeeds has committed all that was written through its handle: see [`Handles`].
 
 mod claims;
+mod edit;
 mod handles;
 mod overlay;
 mod pattern;
@@ -27,6 +28,7 @@ mod pending;
 mod tests;
 
 pub use self::claims::{ClaimRequest, Claims, Holder, Release, Ruling};
+pub use self::edit::Edit;
 pub use self::handles::{Changes, CloseVote, HandleId, Handles};
 pub use self::overlay::Overlay;
 pub use self::pattern::{EvenRuns, WritePattern};

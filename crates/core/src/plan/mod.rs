@@ -19,10 +19,11 @@ mod schedule;
 mod sketch;
 mod unreachable;
 
+pub(crate) use self::schedule::COMPARABLE_SIZES;
+pub use self::schedule::{Grant, Schedule};
 pub use cells::{cut, divide, whole_stripes};
 pub use census::{CellStats, Census, Holding, NodeSet};
 pub use cost::cost;
 pub use domains::{Domains, assign_domains};
 pub use locality::{merge_stretches, stretches};
-pub use schedule::{Grant, Schedule};
 pub use sketch::Sketch;

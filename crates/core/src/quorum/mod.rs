@@ -32,9 +32,10 @@ use crate::{Cluster, ServerId};
 const VOTE: u64 = 1 << 16;
 
 /// How safe a position of the catalog is, given the servers that have copied it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Copies {
     /// The other servers could have a change that these lack.
+    #[default]
     Few,
     /// The servers include a holder of every durable change.
     Quorum,
@@ -213,6 +214,31 @@ impl Quorums {
         };
         let mut same_generation = histories.iter().filter(|(_, h)| h.generation == best.generation);
         same_generation.find(|(_, history)| is_rival(history)).map(|(id, _)| *id)
+    }
+
+    /// The servers of earlier generations that `best` must not outrank. Its own generation has never had
+    /// a quorum, so it may be that of a backup which was tried out. And their last change, which it
+    /// lacks, may have been durable on the disks that such backups have replaced.
+    pub fn elders_of(
+        &self,
+        best: &History,
+        histories: &BTreeMap<ServerId, History>,
+        absent: &BTreeSet<ServerId>,
+        caught_up: &BTreeSet<ServerId>,
+    ) -> BTreeSet<ServerId> {
+        let is_later = |id| histories.get(&id).is_some_and(|it| it.generation >= best.generation);
+        if self.is_durable(|id| is_later(id) || absent.contains(&id)) {
+            return BTreeSet::new();
+        }
+        let is_elder = |last: LogPosition| {
+            let may_hold =
+                |id| histories.get(&id).map_or(absent.contains(&id), |it| it.may_include(last));
+            last.generation < best.generation
+                && !best.may_include(last)
+                && self
+                    .can_have_been_durable(may_hold, |id| is_later(id) && !caught_up.contains(&id))
+        };
+        histories.iter().filter(|(_, it)| is_elder(it.position())).map(|(id, _)| *id).collect()
     }
 
     /// The server whose copy a recovery should use, of those that have these `histories`. It has

@@ -178,7 +178,12 @@ fn the_sizes_of_some_quorums() {
 }
 
 fn history(generation: u64, nonces: &[u64]) -> History {
-    History { generation, index: nonces.len() as u64, nonces: nonces.iter().copied().collect() }
+    History {
+        generation,
+        index: nonces.len() as u64,
+        nonces: nonces.iter().copied().collect(),
+        ..History::default()
+    }
 }
 
 /// The best of `histories`, in a cluster of `servers` whose others are absent.

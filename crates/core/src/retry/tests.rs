@@ -344,3 +344,73 @@ fn many_failing_aggregators_leave_hope_in_one_that_has_not_failed() {
     one_works.task_succeeds(1, 3);
     assert_eq!(overlapping_tries_end_at(one_works, 4, 0), None);
 }
+
+#[test]
+fn a_full_disk_and_a_dead_aggregator_do_not_excuse_each_other() {
+    let mut attempt = attempt();
+    let ended = attempt.ends_at((8..400).step_by(8), |it, _| {
+        it.clock.failed(Work::Task(0), Lack::Service);
+        it.clock.failed(Work::Task(0), Lack::RoomInReach) && it.clock.overdue().is_none()
+    });
+    assert_eq!((ended, attempt.clock.overdue()), (Some(40), Some(Sign::NoRoom)));
+}
+
+#[test]
+fn the_deadline_passes_between_two_tries() {
+    let mut attempt = attempt();
+    assert_eq!(attempt.fails(Work::Rounds, [10, 22, 34]), None);
+    assert_eq!(attempt.ends_at(34..100, |it, _| it.clock.overdue().is_none()), Some(40));
+}
+
+/// A step fails for 20 s, and `work` is then done. From then on the only aggregator fails.
+fn two_lacks_end_at(work: Work) -> Option<u64> {
+    let mut attempt = attempt();
+    attempt.fails(STEP, 0..20);
+    attempt.clock.done(STEP);
+    attempt.clock.done(work);
+    attempt.tasks_fail(&[], 30..)
+}
+
+#[test]
+fn two_lacks_share_a_deadline_unless_a_task_was_done_between_them() {
+    assert_eq!([STEP, Work::Task(1)].map(two_lacks_end_at), [Some(40), Some(54)]);
+}
+
+#[test]
+fn one_long_wait_for_room_is_no_spell() {
+    let mut attempt = attempt();
+    attempt.ends_at([1, 2], |it, _| it.clock.failed(Work::Task(0), Lack::Room));
+    assert_eq!(attempt.ends_at(2..300, |it, _| it.clock.overdue().is_none()), None);
+}
+
+#[test]
+fn a_read_that_gets_on_is_not_refused_where_no_save_could_succeed() {
+    let mut attempt = attempt();
+    attempt.tasks_fail(&[], [1]);
+    let ended = attempt.ends_at(1..900, |it, time| {
+        it.clock.observe(Supply::TooFew.for_reading());
+        it.task_succeeds(time as usize, 0);
+        !it.clock.lacks_servers() && it.clock.overdue().is_none()
+    });
+    assert_eq!(ended, None);
+}
+
+#[test]
+fn time_in_which_bytes_moved_is_hardly_time_spent_failing() {
+    let every_14_s = || (1..).map(|count| 14 * count);
+    assert_eq!(attempt().fails(Work::Task(0), every_14_s()), Some(42));
+    let moves_and_fails = |attempt: &mut Attempt, _| {
+        attempt.clock.moved(Duration::ZERO);
+        attempt.clock.failed(Work::Task(0), Lack::Service)
+    };
+    assert_eq!(attempt().ends_at(every_14_s(), moves_and_fails), Some(98));
+}
+
+#[test]
+fn a_short_stall_is_not_added_to_a_failure_after_which_tasks_got_done() {
+    let mut attempt = attempt();
+    assert_eq!(attempt.fails(Work::Task(0), [5]), None);
+    attempt.wait_until(28);
+    attempt.clock.done(Work::Task(1));
+    assert_eq!(attempt.fails(Work::Task(0), 35..), Some(55));
+}

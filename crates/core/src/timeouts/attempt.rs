@@ -82,6 +82,12 @@ pub fn longest_shortage(cluster: &Cluster, silence: Duration) -> Duration {
     longest_shared_stall(cluster).max(refuse_after(cluster, silence, Status::Unavailable))
 }
 
+/// How long an attempt may lack one thing or another before it is refused. It is longer than any one
+/// lack may last, and leaves time within promise 7's minute for a last slow try, and for the record.
+pub fn longest_spell(cluster: &Cluster, silence: Duration) -> Duration {
+    longest_shortage(cluster, silence) + suspect_after(cluster) * 2
+}
+
 /// A coordinator that was paused or out of touch refuses nothing for this long. A dial that began
 /// meanwhile may still fail, and the next try must have time to succeed.
 pub fn back_in_touch(cluster: &Cluster) -> Duration {
@@ -99,7 +105,7 @@ pub const LONGEST_AGGREGATOR_REST: Duration = Duration::from_secs(2);
 /// Without this, the jitter of very short tasks would start races.
 pub const TASK_GRACE: Duration = Duration::from_millis(150);
 
-/// A task is raced after this long, if none has finished yet to compare it with.
+/// A task is raced once it has stood still for this long, if none has finished yet to compare it with.
 pub const FIRST_TASK_OVERDUE: Duration = Duration::from_secs(3);
 
 /// An aggregator counts a job's silence in ticks of this length, so that its own pause counts as
@@ -128,6 +134,12 @@ pub const LATE_SEAL_GRACE: Duration = Duration::from_millis(200);
 /// only start races.
 pub fn aggregator_probe(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 16
+}
+
+/// How long an aggregator has to say that a task still moves, before that is raced. A task that is watched is
+/// asked about this often.
+pub fn progress_check(cluster: &Cluster) -> Duration {
+    aggregator_probe(cluster) * 2
 }
 
 /// However much it costs to do without a late server, that begins after this long, or after as long

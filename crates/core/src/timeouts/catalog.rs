@@ -20,8 +20,8 @@ pub const LONGEST_CLAIM_WAIT: Duration = Duration::from_secs(3);
 /// makes two changes, so in a crowd one from afar takes a little over twice as long.
 pub const STARVED_CHANGE: Duration = Duration::from_secs(5);
 
-/// While a call's outcome keeps losing to other changes, its lease is renewed this often.
-pub const LOSING_RENEWAL: Duration = Duration::from_secs(2);
+/// While a call's outcome keeps losing to other changes or waits for servers, its lease is renewed this often.
+pub const DECIDING_RENEWAL: Duration = Duration::from_secs(2);
 
 /// How long a connection to the catalog may take to open, or be silent. This is longer than a
 /// call, so that a connection which is slow to open, because thousands open at once, is ready for
@@ -56,6 +56,9 @@ pub const ETCD_CHECK: Duration = Duration::from_millis(500);
 /// How often a member compares its etcd with the other two. Calls wait while they differ, so a job
 /// that is started together with a damaged member must still find a catalog in time.
 pub const ETCD_COMPARISON: Duration = Duration::from_secs(1);
+
+/// How long a member waits for its etcd to drop old records, before it asks again. They may be gigabytes.
+pub const ETCD_COMPACTION: Duration = Duration::from_secs(60);
 
 /// An etcd that has no leader for this long is started again, since the others may have gone on
 /// without it. That is time for many elections.

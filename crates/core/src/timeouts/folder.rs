@@ -17,6 +17,10 @@ pub const FOLDER_WRITE_TURN: Duration = Duration::from_secs(10);
 /// The coarsest grain of a file's times. Lustre keeps only whole seconds.
 pub const FOLDER_TIME_GRAIN: Duration = Duration::from_secs(1);
 
+/// A file server has committed a rename this old, although nobody has asked it to. Lustre does so every
+/// 5 s, and the rest allows for other settings and for clocks that differ.
+pub const FOLDER_SERVER_COMMIT: Duration = Duration::from_secs(600);
+
 /// The longest pause between two tries at something that must be done, however long it takes.
 pub const FOLDER_RETRY_PAUSE: Duration = Duration::from_millis(500);
 
@@ -64,6 +68,9 @@ pub fn voucher_silence(silence: Duration) -> Duration {
     silence * 5 / 4
 }
 
+/// How often a change that belongs to no job shows life. Several in a row can fail within a lease.
+pub const FOLDER_LONE_RENEWAL: Duration = Duration::from_secs(4);
+
 /// A write or a sync gets at least this long before its file is given up for a new one. A busy file
 /// system has shorter hiccups all the time.
 pub const FOLDER_LATE_CALL: Duration = Duration::from_secs(1);
@@ -82,6 +89,9 @@ pub const FOLDER_LATE_SMALL_FILE: Duration = Duration::from_millis(400);
 pub fn folder_expiry_patience(missed: usize) -> Duration {
     FOLDER_LATE_CALL * (1 << missed.min(4))
 }
+
+/// No look at old files is waited for longer than this. One that has taken longer was stuck, and not slow.
+pub const FOLDER_SLOWEST_LOOK: Duration = Duration::from_secs(16);
 
 /// How long one process may take to copy so many `bytes` and sync them. Whatever is got round by such a
 /// copy is first waited for as long. On ZFS even a sync that has nothing to write can take seconds.

@@ -32,6 +32,10 @@ pub const STRAND_GRACE: Duration = Duration::from_secs(2);
 
 /// A strand whose file has not answered for this long is left to the leader, which writes new files.
 pub const STRAND_STALL: Duration = Duration::from_secs(10);
+
+/// How long the leader waits for the old files to be removed before it begins the new ones.
+pub const STRAND_REMOVAL: Duration = Duration::from_secs(1);
+
 /// How long a leader keeps a slot for an aggregator on its node. One that is later asks for the bytes again.
 pub const SLOT_LOAN: Duration = Duration::from_secs(1);
 

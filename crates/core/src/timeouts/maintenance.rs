@@ -24,6 +24,12 @@ pub fn owner_takeover(cluster: &Cluster) -> Duration {
     maintenance_tick(cluster) * 5
 }
 
+/// Servers that were seen to do maintenance must have stopped for this long before copies of them all
+/// take their numbers. That outlasts a restart of the catalog, and a change of the owner.
+pub fn silence_of_live_servers(cluster: &Cluster) -> Duration {
+    maintenance_tick(cluster) * 60
+}
+
 /// For how long maintenance and the commands keep asking a catalog that does not answer.
 pub fn maintenance_catalog_retry(cluster: &Cluster) -> Duration {
     suspect_after(cluster)

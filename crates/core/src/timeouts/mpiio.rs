@@ -63,7 +63,7 @@ pub const PATH_REPLACE_TRIES: u32 = 64;
 pub const PATH_FAULT_PAUSES: [Duration; 3] =
     [Duration::from_millis(10), Duration::from_millis(100), Duration::from_secs(1)];
 
-/// The pause between two looks at the room beside a replaced version, for each of its margins that is free.
+/// The pause between two looks at the room beside a replaced version, for each gigabyte that is free.
 pub const PATH_ROOM_LOOK: Duration = Duration::from_millis(100);
 
 /// The longest such pause. Every rank may have a file of its own, and all ask one server.
@@ -82,3 +82,9 @@ pub const PATH_OUTAGE_PAUSES: [Duration; 6] = [
     Duration::from_secs(6),
     Duration::from_secs(10),
 ];
+
+/// How long one of an open's `ranks` may read without asking whether another has published a write. It grows
+/// with their number, since all ask one thread.
+pub fn news_lease(ranks: u32) -> Duration {
+    Duration::from_millis(2).max(Duration::from_micros(100) * ranks)
+}

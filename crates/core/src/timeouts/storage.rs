@@ -19,6 +19,12 @@ pub fn fence_lookup(cluster: &Cluster) -> Duration {
     suspect_after(cluster)
 }
 
+/// For how long a writer leaves out a server that has refused it for that reason. Each further try may cost
+/// it a [`fence_lookup`], but a segment may take minutes and must not stay narrow for all that time.
+pub fn out_of_touch_server(cluster: &Cluster) -> Duration {
+    fence_lookup(cluster) * 4
+}
+
 /// How many [`request_tick`]s there are in `suspect_after`.
 pub const REQUEST_TICKS: u32 = 8;
 
@@ -188,10 +194,10 @@ pub fn read_after_refusal(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 2
 }
 
-/// How often a server checks that its copy of the catalog has it at its own address. One that is new
-/// at an address is out of service for about this long.
-pub fn replacement_check(cluster: &Cluster) -> Duration {
-    suspect_after(cluster) / 4
+/// How long a server that claims a number waits for the others. It must connect to each and ask it,
+/// which takes up to four round trips, and each must do the same in return.
+pub fn ballot(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) * 8
 }
 
 /// How often a server checks that its data folder is still there. If it is not, the server stops.

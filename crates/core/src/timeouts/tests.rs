@@ -102,6 +102,15 @@ fn a_slow_save_waits_for_a_seal_as_long_as_it_has_worked() {
     assert_eq!(wait(Duration::from_secs(700)), Duration::from_secs(700));
 }
 
+/// A server whose disk always has other syncs to do gets this whole deadline.
+#[test]
+#[should_panic = "known issue"]
+fn a_long_save_gives_up_on_a_busy_server_that_never_confirms_within_a_minute() {
+    let cluster = &Cluster::default();
+    let ticks = commit_deadline_ticks::<Seal>(cluster, Duration::from_secs(700));
+    shorter(request_tick(cluster) * ticks, Duration::from_secs(60), "known issue: it waits on");
+}
+
 #[test]
 fn the_defaults_keep_the_promised_times() {
     let (cluster, silence) = (&Cluster::default(), DEFAULT_SILENCE);

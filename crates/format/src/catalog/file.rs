@@ -31,6 +31,8 @@ pub struct FileSchema {
     /// Only a draft has it.
     #[prost(message, optional, tag = 4)]
     draft: Option<DraftSchema>,
+    #[prost(uint32, tag = 5)]
+    least_keep: u32,
 }
 
 #[derive(Message)]
@@ -206,6 +208,7 @@ impl Stored for File {
             expired: encode_list(self.expired.iter().map(series)),
             policy: self.policy.map(Into::into),
             draft: self.draft.as_ref().map(Into::into),
+            least_keep: self.least_keep,
         }
     }
 
@@ -215,6 +218,7 @@ impl Stored for File {
             checkpoints: decode_checkpoints(&file.kept)?,
             expired: decode_list(&file.expired, MAX_SERIES, series)?,
             policy: optional(file.policy, "policy")?,
+            least_keep: file.least_keep,
             draft: optional(file.draft, "draft")?,
             damaged: Vec::new(),
         })

@@ -1,15 +1,18 @@
 //! The catalog's log of changes, and the servers' copies of the catalog.
 
+use std::collections::BTreeMap;
+
 use prost::Message;
 use prost::bytes::Bytes;
 use prost::encoding::{WireType, encode_key, encode_varint};
-use sheaf_core::ServerId;
+use sheaf_core::ancestry::{Ancestry, KEPT_GENERATIONS};
 use sheaf_core::catalog_log::{
     Changes, Head, History, KEPT_CHANGES, LogEntry, LogPosition, Policy,
 };
 use sheaf_core::codec::Malformed;
 use sheaf_core::roster::Roster;
 use sheaf_core::tally::Tally;
+use sheaf_core::{Boot, ServerId};
 
 use crate::fields::{UNLIMITED, checked, decode_list, encode_list, optional};
 use crate::ids::AttemptSchema;
@@ -57,6 +60,8 @@ pub struct PolicySchema {
     /// A list of [`AddressSchema`].
     #[prost(bytes, tag = 6)]
     addresses: Vec<u8>,
+    #[prost(fixed64, repeated, tag = 7)]
+    abandoned: Vec<u64>,
 }
 
 #[derive(Message)]
@@ -65,6 +70,10 @@ struct AddressSchema {
     server: u32,
     #[prost(string, tag = 2)]
     address: String,
+    #[prost(fixed64, optional, tag = 3)]
+    boot: Option<u64>,
+    #[prost(fixed64, optional, tag = 4)]
+    tenure: Option<u64>,
 }
 
 impl From<&Policy> for PolicySchema {
@@ -72,6 +81,8 @@ impl From<&Policy> for PolicySchema {
         let addresses = policy.addresses.iter().map(|(server, address)| AddressSchema {
             server: server.0.into(),
             address: address.clone(),
+            boot: policy.boots.get(server).map(|boot| boot.0),
+            tenure: policy.tenures.get(server).map(|first| first.0),
         });
         Self {
             cluster: policy.cluster.clone(),
@@ -80,6 +91,7 @@ impl From<&Policy> for PolicySchema {
             roster: Some((&policy.roster).into()),
             former_roster: policy.former_roster.as_ref().map(Into::into),
             addresses: encode_list(addresses),
+            abandoned: policy.abandoned.iter().map(|first| first.0).collect(),
         }
     }
 }
@@ -88,17 +100,27 @@ impl TryFrom<PolicySchema> for Policy {
     type Error = Malformed;
 
     fn try_from(policy: PolicySchema) -> Result<Self, Malformed> {
-        let address = |AddressSchema { server, address }| {
+        let holder = |AddressSchema { server, address, boot, tenure }| {
             let server = u16::try_from(server).map_err(|_| Malformed("server's number"))?;
-            Ok((ServerId(server), address))
+            Ok((ServerId(server), address, boot, tenure))
         };
+        let (mut addresses, mut boots, mut tenures) =
+            (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        for (server, address, boot, tenure) in decode_list(&policy.addresses, UNLIMITED, holder)? {
+            addresses.insert(server, address);
+            boots.extend(boot.map(|boot| (server, Boot(boot))));
+            tenures.extend(tenure.map(|first| (server, Boot(first))));
+        }
         checked(Self {
             cluster: policy.cluster,
             keep: policy.keep,
             parity: policy.parity.try_into().map_err(|_| Malformed("parity"))?,
             roster: crate::fields::required(policy.roster, "list of servers")?,
             former_roster: optional(policy.former_roster, "former list of servers")?,
-            addresses: decode_list(&policy.addresses, UNLIMITED, address)?.into_iter().collect(),
+            addresses,
+            boots,
+            tenures,
+            abandoned: policy.abandoned.into_iter().map(Boot).collect(),
         })
     }
 }
@@ -140,6 +162,17 @@ impl TryFrom<RosterSchema> for Roster {
     }
 }
 
+/// Two numbers for each generation: its own, and the index of its last change.
+fn flatten(ancestry: &Ancestry) -> Vec<u64> {
+    ancestry.0.iter().flat_map(|(generation, end)| [*generation, *end]).collect()
+}
+
+fn ancestry_of(numbers: &[u64]) -> Result<Ancestry, Malformed> {
+    let (pairs, []) = numbers.as_chunks() else { return Err(Malformed("list of generations")) };
+    let latest = &pairs[pairs.len().saturating_sub(KEPT_GENERATIONS)..];
+    Ok(Ancestry(latest.iter().map(|&[generation, end]| (generation, end)).collect()))
+}
+
 #[derive(Message)]
 pub struct HeadSchema {
     #[prost(message, optional, tag = 1)]
@@ -162,6 +195,9 @@ pub struct HeadSchema {
     run_bytes: Option<u64>,
     #[prost(fixed64, tag = 10)]
     aside_mark: u64,
+    /// See [`flatten`].
+    #[prost(uint64, repeated, tag = 11)]
+    ancestry: Vec<u64>,
 }
 
 #[derive(Clone, Copy, Message)]
@@ -175,11 +211,19 @@ struct TallySchema {
 impl Stored for Head {
     const NAME: &str = "catalog's head record";
     const KIND: u8 = b'H';
+    const VERSION: u8 = 2;
     type Schema = HeadSchema;
+
+    /// Every use of the catalog reads the head. So this keeps earlier builds from all of it, which no
+    /// protocol does where clients talk to etcd.
+    fn least_version(&self) -> u8 {
+        2
+    }
 
     fn to_schema(&self) -> HeadSchema {
         HeadSchema {
             position: Some(self.position.into()),
+            ancestry: flatten(&self.ancestry),
             trimmed: self.trimmed,
             copied: self.copied,
             verified: self.verified,
@@ -200,6 +244,7 @@ impl Stored for Head {
         let (policy, outdated) = (optional(head.policy, "policy")?, head.outdated_because);
         Ok(Self {
             position,
+            ancestry: ancestry_of(&head.ancestry)?,
             trimmed: head.trimmed,
             copied: head.copied,
             verified: head.verified,
@@ -266,6 +311,11 @@ pub struct CopyRecordSchema {
     records: Bytes,
     #[prost(fixed64, tag = 8)]
     aside_mark: u64,
+    /// See [`flatten`].
+    #[prost(uint64, repeated, tag = 9)]
+    ancestry: Vec<u64>,
+    #[prost(uint64, tag = 10)]
+    copied: u64,
 }
 
 impl CopyRecord {
@@ -275,6 +325,8 @@ impl CopyRecord {
         let mut schema = self.to_schema();
         let mut encoded = Vec::from(std::mem::take(&mut schema.records));
         let aside_mark = std::mem::take(&mut schema.aside_mark);
+        let ancestry = std::mem::take(&mut schema.ancestry);
+        let copied = std::mem::take(&mut schema.copied);
         let mut front = [prefix, &with_header::<Self>(self.least_version(), &schema)].concat();
         // A field is left out if it is empty.
         if !encoded.is_empty() {
@@ -282,7 +334,9 @@ impl CopyRecord {
             encode_varint(encoded.len() as u64, &mut front);
         }
         encoded.splice(..0, front);
-        encoded.extend(CopyRecordSchema { aside_mark, ..Default::default() }.encode_to_vec());
+        encoded.extend(
+            CopyRecordSchema { aside_mark, ancestry, copied, ..Default::default() }.encode_to_vec(),
+        );
         encoded
     }
 }
@@ -290,10 +344,17 @@ impl CopyRecord {
 impl Stored for CopyRecord {
     const NAME: &str = "copy of the catalog";
     const KIND: u8 = b'C';
+    const VERSION: u8 = 2;
     type Schema = CopyRecordSchema;
 
+    /// An earlier build would forget whose folder this is, and could recover a catalog of its own from it.
+    fn least_version(&self) -> u8 {
+        let names_boots = self.changes.policy.as_ref().is_some_and(|it| !it.boots.is_empty());
+        if names_boots { 2 } else { 1 }
+    }
+
     fn to_schema(&self) -> CopyRecordSchema {
-        let Changes { since, history, policy, aside_mark, records } = &self.changes;
+        let Changes { since, history, policy, aside_mark, copied, records } = &self.changes;
         // One at a time, since the whole catalog takes tens of megabytes.
         let records = records
             .iter()
@@ -307,6 +368,8 @@ impl Stored for CopyRecord {
             policy: policy.as_ref().map(Into::into),
             records: encode_list(records).into(),
             aside_mark: *aside_mark,
+            copied: *copied,
+            ancestry: flatten(&history.ancestry),
         }
     }
 
@@ -320,14 +383,22 @@ impl Stored for CopyRecord {
             policy,
             records,
             aside_mark,
+            ancestry,
+            copied,
         } = copy;
         let nonces = nonces[nonces.len().saturating_sub(KEPT_CHANGES)..].iter().copied().collect();
         let pair = |KeyValueSchema { key, value }| Ok((key, value));
         let changes = Changes {
             since: optional(since, "position")?,
-            history: checked(History { generation, index, nonces })?,
+            history: checked(History {
+                generation,
+                index,
+                nonces,
+                ancestry: ancestry_of(&ancestry)?,
+            })?,
             policy: optional(policy, "policy")?,
             aside_mark,
+            copied,
             records: decode_list(&records, UNLIMITED, pair)?.into_iter().collect(),
         };
         (serial < u64::MAX / 2).then_some(Self { serial, changes }).ok_or(Malformed("serial"))

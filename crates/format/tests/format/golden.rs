@@ -11,7 +11,7 @@ use sheaf_core::catalog_log::{Changes, Head, History, LogEntry, LogPosition, Pol
 use sheaf_core::folder::Format;
 use sheaf_core::records::{MaintenanceOwner, Purpose, Rendezvous};
 use sheaf_core::roster::Roster;
-use sheaf_core::{Checkpoint, Report, RunId, ServerId, Status};
+use sheaf_core::{Boot, Checkpoint, Report, RunId, ServerId, Status};
 use sheaf_format::folder::{from_file, to_file};
 use sheaf_format::server::{CopyRecord, Stamp, Trailer, record};
 use sheaf_format::{FormatError, Stored};
@@ -69,6 +69,10 @@ impl Golden {
     }
 
     fn check_lists_and_blocks(&mut self) {
+        self.check(
+            "file-with-least-keep",
+            sheaf_core::records::File { least_keep: 300, ..samples::file() },
+        );
         self.check("list", samples::described_arrays());
         self.check_second_version("index-encoded", samples::encoded_index());
         self.check_second_version("manifest-encoded", samples::encoded_manifest());
@@ -145,11 +149,15 @@ impl Golden {
             roster: Roster([domain(&[0, 2]), domain(&[1]), domain(&[300])].into()),
             former_roster: Some(Roster([domain(&[0, 2]), domain(&[1])].into())),
             addresses: [].into(),
+            boots: [].into(),
+            tenures: [].into(),
+            abandoned: [].into(),
         });
         let outdated = Some("why".into());
-        self.check(
+        self.check_head(
             "head",
             Head {
+                ancestry: Default::default(),
                 recovery: 0,
                 aside_mark: 0,
                 tally: None,
@@ -163,15 +171,24 @@ impl Golden {
             },
         );
         let tally = Some(sheaf_core::tally::Tally { bytes: 70_000, digest: u64::MAX - 9 });
-        self.check("head-with-tally", Head { position, tally, ..Head::default() });
-        self.check("head-with-runs", Head { position, run_bytes: Some(70_000), ..Head::default() });
+        self.check_head("head-with-tally", Head { position, tally, ..Head::default() });
+        self.check_head(
+            "head-with-runs",
+            Head { position, run_bytes: Some(70_000), ..Head::default() },
+        );
         let (keys, ended) =
             (vec!["files/f".into(), "runs/7".into()], samples::file().checkpoints[0].attempt);
         self.check("log-entry", LogEntry { nonce: 1 << 60, keys, ended: Some(ended) });
 
-        let history = History { generation: 2, index: 70_002, nonces: [3, 1 << 63].into() };
+        let history = History {
+            generation: 2,
+            index: 70_002,
+            nonces: [3, 1 << 63].into(),
+            ..History::default()
+        };
         let records = [("files/f".into(), Some(vec![1, 2, 3])), ("runs/7".into(), None)].into();
-        let changes = Changes { since: Some(position), history, policy, aside_mark: 0, records };
+        let changes =
+            Changes { since: Some(position), history, policy, aside_mark: 0, copied: 0, records };
         self.check_addresses_and_aside_mark(changes.clone());
         let copy = CopyRecord { serial: 9, changes };
         let stored = self.read("copy-framed", &copy.frame(GEOMETRY.alignment));
@@ -190,11 +207,34 @@ impl Golden {
         let policy = changes.policy.clone().map(|policy| Policy { addresses, ..policy });
         let aside_mark = u64::MAX - 7;
         let head = Head { policy: policy.clone(), aside_mark, ..Head::default() };
-        self.check("head-with-addresses", head);
+        self.check_head("head-with-addresses", head);
         let copy = CopyRecord { serial: 9, changes: Changes { policy, aside_mark, ..changes } };
         let framed = copy.frame(GEOMETRY.alignment);
         assert!(framed[CopyRecord::HEADER..].starts_with(&copy.encode()));
-        self.check("copy-with-addresses", copy);
+        self.check("copy-with-addresses", copy.clone());
+        self.check_boots(copy);
+    }
+
+    fn check_boots(&mut self, mut copy: CopyRecord) {
+        let policy = copy.changes.policy.as_mut().unwrap();
+        policy.boots.insert(ServerId(300), Boot(u64::MAX - 3));
+        policy.tenures.insert(ServerId(300), Boot(1 << 40));
+        copy.changes.history.ancestry.0 = vec![(0, 1), (1, 69_000)];
+        let ancestry = copy.changes.history.ancestry.clone();
+        let head = Head { policy: copy.changes.policy.clone(), ancestry, ..Head::default() };
+        self.check_second_version("head-with-boots", head);
+        self.check_second_version("copy-with-boots", copy.clone());
+
+        copy.changes.policy.as_mut().unwrap().abandoned.insert(Boot(1 << 50));
+        copy.changes.copied = 70_001;
+        assert!(copy.frame(GEOMETRY.alignment)[CopyRecord::HEADER..].starts_with(&copy.encode()));
+        self.check_second_version("copy-with-abandoned", copy);
+    }
+
+    /// A head is read in either version, and written in the second.
+    fn check_head(&mut self, name: &str, head: Head) {
+        self.check_decoding(name, head.clone());
+        self.check_second_version(&format!("{name}-2"), head);
     }
 
     fn check_folder(&mut self) {

@@ -171,6 +171,7 @@ pub fn kept(number: u64) -> KeptCheckpoint {
 pub fn file() -> File {
     File {
         draft: None,
+        least_keep: 0,
         checkpoints: vec![
             kept(50),
             KeptCheckpoint { arrays: RecordedArrays(arrays()), ..kept(60) },
@@ -245,6 +246,7 @@ pub fn folder_file(format: Format) -> File {
         expired: Vec::new(),
         policy,
         draft: None,
+        least_keep: 0,
         damaged: Vec::new(),
     }
 }

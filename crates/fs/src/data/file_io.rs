@@ -12,11 +12,11 @@
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, IoSlice};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::sync::Weak;
+use std::sync::{OnceLock, Weak};
 
 use bytes::Bytes;
 use nix::errno::Errno;
-use nix::sys::statfs::{EXT4_SUPER_MAGIC, FsType, TMPFS_MAGIC, XFS_SUPER_MAGIC};
+use nix::sys::statfs::{EXT4_SUPER_MAGIC, FsType, NFS_SUPER_MAGIC, TMPFS_MAGIC, XFS_SUPER_MAGIC};
 use nix::sys::uio::pwritev;
 use rustix::fs::{OFlags, StatxFlags};
 use sheaf_core::ByteRange;
@@ -52,6 +52,10 @@ pub struct FileIo {
     block: u64,
     is_in_memory: bool,
     read_back: ReadBack,
+    /// NFS lets a write report that earlier ones were dropped, and the next sync then succeeds.
+    writes_report_losses: bool,
+    /// The error of such a write.
+    reported_loss: OnceLock<i32>,
 }
 
 /// Fails unless `path` is the only name of the file that has been opened there, which has this `inode`.
@@ -142,7 +146,15 @@ impl FileIo {
         };
         let direct = prefers_direct.then(open_direct).flatten();
         let block = found.blksize().clamp(1, LARGEST_BLOCK);
-        Ok(Self { cached, direct, block, is_in_memory: file_system == TMPFS_MAGIC, read_back })
+        Ok(Self {
+            cached,
+            direct,
+            block,
+            is_in_memory: file_system == TMPFS_MAGIC,
+            read_back,
+            writes_report_losses: file_system == NFS_SUPER_MAGIC,
+            reported_loss: OnceLock::new(),
+        })
     }
 
     pub fn bypasses_cache(&self) -> bool {
@@ -176,7 +188,8 @@ impl FileIo {
                 [place] => self.write_one(place.start, bytes),
                 _ => self.write_with_gaps(run, bytes),
             }
-        })?;
+        })
+        .inspect_err(|error| self.note_failed_write(error))?;
         sys::start_writeback(&self.cached, places.hull());
         self.read_back.note(places, all);
         Ok(())
@@ -199,11 +212,17 @@ impl FileIo {
             done += match sys::write_from(file, address, length, at) {
                 Ok(0) => return Err(ErrorKind::WriteZero.into()),
                 Err(Errno::EINTR) => 0,
-                written => written?,
+                written => written.inspect_err(|&error| self.note_failed_write(&error.into()))?,
             };
         };
         sys::start_writeback(&self.cached, place);
         Ok(())
+    }
+
+    fn note_failed_write(&self, error: &io::Error) {
+        if let Some(code) = error.raw_os_error().filter(|_| self.writes_report_losses) {
+            self.reported_loss.get_or_init(|| code);
+        }
     }
 
     fn write_one(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -275,7 +294,9 @@ impl FileIo {
     }
 
     pub fn sync(&self) -> io::Result<()> {
-        self.read_back.sync(|| self.cached.sync_all(), |places, buffer| self.read(places, buffer))
+        self.read_back
+            .sync(|| self.cached.sync_all(), |places, buffer| self.read(places, buffer))?;
+        self.reported_loss.get().map_or(Ok(()), |&code| Err(io::Error::from_raw_os_error(code)))
     }
 
     pub fn close(self) -> io::Result<()> {

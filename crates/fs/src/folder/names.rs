@@ -5,17 +5,19 @@ use std::path::PathBuf;
 
 use async_trait::async_trait;
 use rustix::fs::{AtFlags, FileType, StatxFlags};
+use sheaf_core::SheafError;
 use sheaf_core::folder::parse_object;
 use sheaf_core::folder::{FromSight, Stamp};
 
 use super::{OsFolder, check_changeable, exchange, hard_link, rename, unlink, wait_for};
 use crate::names::beneath::{Dir, check_regular, file_type, identity};
-use crate::names::dir_sync::sync_dir_with;
+use crate::names::dir_sync::{sync_dir_to_read, sync_dir_with};
 use crate::names::flush::flushing;
 use crate::names::no_journal::sync_removal;
-use crate::names::users_paths::{is_data_file, path_within};
+use crate::names::users_paths::{identity_behind, is_data_file, path_within};
 use crate::names::{marks, replace, way};
 use crate::rights::guest;
+use crate::site::check_meanings;
 use crate::{FileKind, Names, parent_dir};
 
 #[async_trait]
@@ -77,6 +79,11 @@ impl Names for OsFolder {
         Ok(self.look(a, identify).await? == self.look(b, identify).await?)
     }
 
+    async fn lead_to_one_file(&self, a: &str, b: &str) -> io::Result<bool> {
+        let first = self.look(a, identity_behind).await?;
+        Ok(first.is_some() && first == self.look(b, identity_behind).await?)
+    }
+
     async fn stamp(&self, path: &str) -> io::Result<Stamp> {
         self.look(path, marks::stamp).await
     }
@@ -99,6 +106,19 @@ impl Names for OsFolder {
 
     async fn check_replace(&self, path: &str) -> io::Result<()> {
         self.change(path, replace::check).await
+    }
+
+    async fn check_meaning(&self) -> Result<(), SheafError> {
+        let (root, from) = (self.root.clone(), self.from.clone());
+        let check = move || check_meanings(&root, from.as_ref().map(|from| from.path.as_path()));
+        wait_for(&self.host, &self.root, check).await
+    }
+
+    async fn check_from_may_lack(&self, file: &str) -> io::Result<()> {
+        let Some(from) = self.from.clone() else { return Ok(()) };
+        let (path, file) = (from.path.clone(), file.to_owned());
+        let store = self.root.clone();
+        wait_for(&self.host, &path, move || from.check_may_lack(&file, &store)).await
     }
 
     async fn look_at_from(&self) -> FromSight {
@@ -133,6 +153,11 @@ impl Names for OsFolder {
             Ok(())
         };
         self.change(from, rename).await
+    }
+
+    async fn settle_identity(&self, path: &str) -> io::Result<()> {
+        let cache = self.cache.clone();
+        self.change(path, move |root: &Dir, path: &str| cache.copy_up(root, path)).await
     }
 
     async fn may_exchange(&self) -> io::Result<bool> {
@@ -181,5 +206,14 @@ impl Names for OsFolder {
         let cache = self.cache.clone();
         let sync = move |root: &Dir, dir: &str| sync_dir_with(&cache, &root.open_dir(dir)?);
         self.change(dir, sync).await
+    }
+
+    async fn sync_dir_to_read(&self, dir: &str) -> io::Result<bool> {
+        let cache = self.cache.clone();
+        let is_read_only = check_changeable(dir).is_err();
+        let sync = move |root: &Dir, dir: &str| {
+            sync_dir_to_read(&cache, &root.open_dir(dir)?, is_read_only)
+        };
+        self.look(dir, sync).await
     }
 }

@@ -1,6 +1,7 @@
 //! How a real folder keeps other users out.
 
 use std::io::{self};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -10,7 +11,17 @@ use crate::data::layout::create_image;
 use crate::names::beneath::Dir;
 use crate::rights::heir::{Heir, compare_rights};
 use crate::rights::{privacy, private_file};
-use crate::{OpenFile, OpenMode, Rights, TakenRights, parent_dir};
+use crate::{MissedRights, OpenFile, OpenMode, Rights, TakenRights, parent_dir};
+
+impl OsFolder {
+    /// The [`LateRights`](crate::LateRights) of an `heir`, which has the name that is `shown`.
+    async fn pass_on_late(self, heir: Heir, shown: PathBuf) -> io::Result<Option<MissedRights>> {
+        let unless_done = move || heir.catch_up().map(|is_done| (!is_done).then_some(heir));
+        let Some(heir) = wait_for(&self.host, &shown, unless_done).await? else { return Ok(None) };
+        let pass_to_copy = move |root: &Dir, path: &str| heir.pass_to_copy(root, path);
+        Ok(Some(Box::new(|path| Box::pin(async move { self.change(&path, pass_to_copy).await }))))
+    }
+}
 
 #[async_trait]
 impl Rights for OsFolder {
@@ -30,9 +41,8 @@ impl Rights for OsFolder {
         self.look(path, privacy::private_rights).await
     }
 
-    async fn close_like(&self, dir: &str, goal: &str) -> io::Result<()> {
-        let goal = goal.to_owned();
-        self.change(dir, move |root: &Dir, dir: &str| privacy::close_like(root, dir, &goal)).await
+    async fn close_dir(&self, dir: &str) -> io::Result<()> {
+        self.change(dir, privacy::close_dir).await
     }
 
     async fn restrict_like(&self, path: &str, model: &str) -> io::Result<()> {
@@ -68,16 +78,13 @@ impl Rights for OsFolder {
             return Ok(refused);
         }
         let Some(heir) = heir else { return Ok(TakenRights::Given(None)) };
-        let host = self.host.clone();
-        let catch_up = async move { wait_for(&host, &shown, move || heir.catch_up()).await };
-        Ok(TakenRights::Given(Some(Box::pin(catch_up))))
+        Ok(TakenRights::Given(Some(Box::pin(self.clone().pass_on_late(heir, shown)))))
     }
 
-    async fn write_closed_like(&self, path: &str, goal: &str, contents: Vec<u8>) -> io::Result<()> {
-        let goal = goal.to_owned();
+    async fn write_closed(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
         let cache = self.cache.clone();
         let write = move |root: &Dir, path: &str| {
-            fill_new(&cache, root, path, privacy::create_closed_like(root, path, &goal)?, &contents)
+            fill_new(&cache, root, path, privacy::create_closed(root, path)?, &contents)
         };
         self.change(path, write).await
     }

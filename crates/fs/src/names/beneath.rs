@@ -14,6 +14,7 @@ use std::sync::{Arc, LazyLock};
 use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, ResolveFlags, Statx, StatxFlags};
 use rustix::io::{Errno, retry_on_intr};
 use sheaf_core::folder::link_on_the_way;
+use sheaf_net::above_standard;
 
 use crate::if_present;
 
@@ -53,7 +54,8 @@ impl AsFd for Dir {
 impl Dir {
     /// The directory at `path`. The user has chosen that path, so its links are followed.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let descriptor = retry_on_intr(|| fs::open(path, SEARCH, Mode::empty()))?;
+        let descriptor =
+            above_standard(|| Ok(retry_on_intr(|| fs::open(path, SEARCH, Mode::empty()))?))?;
         Ok(Self { descriptor: Arc::new(descriptor), has_openat2: *HAS_OPENAT2 })
     }
 
@@ -152,7 +154,10 @@ impl Dir {
 
     fn resolve(&self, path: &str, flags: OFlags, mode: Mode) -> io::Result<OwnedFd> {
         check_beneath(path)?;
-        let flags = flags | OFlags::CLOEXEC | OFlags::NOFOLLOW;
+        above_standard(|| self.descend(path, flags | OFlags::CLOEXEC | OFlags::NOFOLLOW, mode))
+    }
+
+    fn descend(&self, path: &str, flags: OFlags, mode: Mode) -> io::Result<OwnedFd> {
         if self.has_openat2 {
             let rules = ResolveFlags::NO_SYMLINKS | ResolveFlags::BENEATH;
             match retry_on_intr(|| fs::openat2(self, path, flags, mode, rules)) {

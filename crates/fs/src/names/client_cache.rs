@@ -63,6 +63,16 @@ impl ClientCache {
         Ok(COHERENT.contains(&self.type_of(root)?))
     }
 
+    /// Overlayfs makes a new file of one from a lower layer when that is first changed, as by a rename.
+    /// This has it do so now, by a change of nothing.
+    pub fn copy_up(&self, root: &Dir, path: &str) -> io::Result<()> {
+        if self.type_of(root)? != statfs::OVERLAYFS_SUPER_MAGIC {
+            return Ok(());
+        }
+        let (dir, name) = root.parent_of(path)?;
+        Ok(fs::chownat(&dir, name, None, None, AtFlags::SYMLINK_NOFOLLOW)?)
+    }
+
     /// Has the client ask its server about each directory from `root` down to `path`.
     pub fn refresh(&self, root: &Dir, path: &str) -> io::Result<()> {
         if COHERENT.contains(&self.type_of(root)?) {

@@ -9,7 +9,7 @@ use rustix::io::{Errno, retry_on_intr};
 
 use super::client_cache::ClientCache;
 use crate::sys;
-use crate::{DirCalls, if_present, make_names_durable};
+use crate::{DirCalls, if_present, make_names_durable, make_names_durable_to_read};
 
 /// Lustre gives a file whose name begins so no entry in its directory: `LUSTRE_VOLATILE_HDR`.
 /// So no listing shows that file, and no crash leaves it behind.
@@ -23,6 +23,12 @@ pub fn sync_dir(dir: &File) -> io::Result<()> {
 /// As [`sync_dir`], for a caller whose `cache` may know the file system's type.
 pub fn sync_dir_with(cache: &ClientCache, dir: &File) -> io::Result<()> {
     make_names_durable(&OsDir { cache, dir })
+}
+
+/// See [`make_names_durable_to_read`]. Nothing is created in a directory that `is_read_only` to Sheaf.
+pub fn sync_dir_to_read(cache: &ClientCache, dir: &File, is_read_only: bool) -> io::Result<bool> {
+    let dir = OsDir { cache, dir };
+    make_names_durable_to_read(&dir, || !is_read_only && !dir.is_closed())
 }
 
 struct OsDir<'a> {
@@ -40,7 +46,7 @@ impl OsDir<'_> {
     fn create(&self, name: &str, flags: OFlags) -> io::Result<File> {
         let flags = flags | OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         let create = || fs::openat(self.dir, name, flags, Mode::RUSR | Mode::WUSR);
-        Ok(retry_on_intr(create)?.into())
+        sheaf_net::above_standard(|| Ok(retry_on_intr(create)?.into()))
     }
 
     fn create_nameless(&self, server: MetadataServer) -> io::Result<File> {

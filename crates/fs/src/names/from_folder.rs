@@ -7,17 +7,21 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::fs::StatxFlags;
 use sheaf_core::Status;
 use sheaf_core::folder::{FromSight, OWN_DIR};
 
 use super::beneath::{Dir, identity};
+use super::from_search::{check_is_a_run, check_is_not_within_a_run};
 use super::mount_check::Place;
 
 pub struct FromFolder {
     pub path: PathBuf,
     first_found: OnceLock<FirstFound>,
+    /// Whether it has been found to be a run's folder.
+    is_a_run: AtomicBool,
 }
 
 /// The folder as this process first found it.
@@ -44,7 +48,11 @@ fn is_empty(dir: &Dir) -> io::Result<bool> {
 
 impl FromFolder {
     pub fn new(path: &Path) -> Self {
-        Self { path: path.to_owned(), first_found: OnceLock::new() }
+        Self {
+            path: path.to_owned(),
+            first_found: OnceLock::new(),
+            is_a_run: AtomicBool::new(false),
+        }
     }
 
     /// Opens it, unless it has gone or a bare mount point has its place. No error is `NotFound`.
@@ -71,6 +79,16 @@ impl FromFolder {
             return Err(self.unmounted());
         }
         Ok(dir)
+    }
+
+    /// Fails unless its lack of `file` shows that file to be new, to a job that saves in `store`.
+    pub fn check_may_lack(&self, file: &str, store: &Path) -> io::Result<()> {
+        check_is_not_within_a_run(&self.path, store, file)?;
+        if !self.is_a_run.load(Relaxed) {
+            let is_sure = check_is_a_run(&self.open()?, &self.path, file)?;
+            self.is_a_run.store(is_sure, Relaxed);
+        }
+        Ok(())
     }
 
     /// What this process finds there.

@@ -5,6 +5,7 @@ pub mod client_cache;
 pub mod dir_sync;
 pub mod flush;
 pub mod from_folder;
+mod from_search;
 pub mod marks;
 pub mod mount_check;
 pub mod no_journal;
@@ -15,6 +16,7 @@ pub mod way;
 use std::io;
 
 use async_trait::async_trait;
+use sheaf_core::SheafError;
 use sheaf_core::folder::{FromSight, Stamp};
 
 /// What a name stands for.
@@ -52,6 +54,10 @@ pub trait Names: Send + Sync {
     async fn refresh(&self, dir: &str) -> io::Result<()>;
     /// Whether two names, which must both exist, stand for one file.
     async fn is_same_file(&self, a: &str, b: &str) -> io::Result<bool>;
+    /// As [`Self::is_same_file`], for names that may be a user's symbolic links.
+    async fn lead_to_one_file(&self, a: &str, b: &str) -> io::Result<bool> {
+        self.is_same_file(a, b).await
+    }
     /// The stamp of whatever is at `path`.
     async fn stamp(&self, path: &str) -> io::Result<Stamp>;
     /// Attaches a few bytes to a file, apart from its contents. Not every file system can, and then
@@ -68,6 +74,14 @@ pub trait Names: Send + Sync {
     async fn check_replace(&self, path: &str) -> io::Result<()>;
     /// What this process finds at `SHEAF_FROM`. From now on, nothing else passes for that folder.
     async fn look_at_from(&self) -> FromSight;
+    /// Fails if the path by which the user has named the folder, or `SHEAF_FROM`, means something else.
+    async fn check_meaning(&self) -> Result<(), SheafError> {
+        Ok(())
+    }
+    /// Fails if `SHEAF_FROM`, which has no checkpoint of `file`, is set to what is no run's folder.
+    async fn check_from_may_lack(&self, _file: &str) -> io::Result<()> {
+        Ok(())
+    }
     /// Makes the names that lead to `path` durable, as far as they exist, and those that lead to the
     /// folder itself. They may be new, and whoever has made them need not have synced them.
     async fn sync_way_to(&self, _path: &str) -> io::Result<()>;
@@ -76,6 +90,10 @@ pub trait Names: Send + Sync {
     /// Moves a name atomically. A file replaces any file at `to`. A directory replaces only an
     /// empty one, and otherwise fails with `DirectoryNotEmpty`. Two names of one file both stay.
     async fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Makes sure that a rename leaves the [stamp](Self::stamp) of the file at `path` that of the same file.
+    async fn settle_identity(&self, _path: &str) -> io::Result<()> {
+        Ok(())
+    }
     /// Whether [`Self::exchange`] may work here. If so, no call is ever carried out twice.
     async fn may_exchange(&self) -> io::Result<bool>;
     /// Exchanges two names atomically. Both must exist. It may still fail with `Unsupported`.
@@ -88,4 +106,6 @@ pub trait Names: Send + Sync {
     async fn remove_dir(&self, dir: &str) -> io::Result<()>;
     /// Makes the names in a directory durable.
     async fn sync_dir(&self, dir: &str) -> io::Result<()>;
+    /// As [`Self::sync_dir`], for a reader, in `SHEAF_FROM` too. Gives false if only a writer could.
+    async fn sync_dir_to_read(&self, dir: &str) -> io::Result<bool>;
 }

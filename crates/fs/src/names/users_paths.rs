@@ -38,12 +38,21 @@ pub fn path_within(folder: &Path, whole: &Path) -> io::Result<Option<String>> {
     Ok(None)
 }
 
-/// Whether `path` is a regular file that is not executable, or a link to one.
-pub fn is_data_file(root: &Dir, path: &str) -> io::Result<bool> {
+fn stat_behind(root: &Dir, path: &str) -> io::Result<Option<fs::Stat>> {
     let look = || {
         let (parent, name) = root.parent_of(path)?;
-        Ok(fs::statat(parent, name, AtFlags::empty())?.st_mode)
+        Ok(fs::statat(parent, name, AtFlags::empty())?)
     };
+    unless_dangling(look())
+}
+
+/// The device and the inode of what `path` leads to.
+pub fn identity_behind(root: &Dir, path: &str) -> io::Result<Option<(u64, u64)>> {
+    Ok(stat_behind(root, path)?.map(|found| (found.st_dev, found.st_ino)))
+}
+
+/// Whether `path` is a regular file that is not executable, or a link to one.
+pub fn is_data_file(root: &Dir, path: &str) -> io::Result<bool> {
     let is_data = |mode| FileType::from_raw_mode(mode).is_file() && mode & 0o111 == 0;
-    Ok(unless_dangling(look())?.is_some_and(is_data))
+    Ok(stat_behind(root, path)?.is_some_and(|found| is_data(found.st_mode)))
 }

@@ -11,7 +11,6 @@ const OWN_GROUP: (u16, u32) = (0x04, u32::MAX);
 const GROUP: u16 = 0x08;
 const MASK: (u16, u32) = (0x10, u32::MAX);
 const OTHERS: (u16, u32) = (0x20, u32::MAX);
-pub const ENTER: u16 = 1;
 
 /// The rights for each tag and id, in the order that Linux demands.
 fn entries(list: &[u8]) -> BTreeMap<(u16, u32), u16> {
@@ -135,50 +134,6 @@ impl Access {
             || is_more(&self.groups, self.others, &other.groups)
             || is_more(&self.users, self.of_somebody(), &other.users)
     }
-
-    /// These rights, for only those who can surely also enter the directory `outer`.
-    pub fn behind(mut self, outer: &Self) -> Self {
-        let enters = |rights: u16| rights & ENTER != 0;
-        let anybody = outer.of_anybody();
-        let widest = self.of_somebody();
-        self.users.retain(|user, rights| {
-            if enters(outer.users.get(user).copied().unwrap_or(anybody)) {
-                return true;
-            }
-            // His groups may decide, unless that could give him more than he has.
-            let is_limited = widest & !*rights != 0;
-            *rights = 0;
-            is_limited
-        });
-        for (group, rights) in &mut self.groups {
-            if !enters(outer.groups.get(group).copied().unwrap_or(anybody)) {
-                *rights = 0;
-            }
-        }
-        for (&user, _) in outer.users.iter().filter(|(_, rights)| !enters(**rights)) {
-            self.users.insert(user, 0);
-        }
-        for (&group, _) in outer.groups.iter().filter(|(_, rights)| !enters(**rights)) {
-            self.groups.insert(group, 0);
-        }
-        if !enters(outer.others) {
-            self.others = 0;
-        }
-        self
-    }
-
-    /// As a list for a directory of `own_group`, which gives no more than its `mode` does.
-    pub fn to_list(&self, own_group: u32, mode: u32) -> Vec<u8> {
-        let bits = |shift: u32| (mode >> shift & 0o7) as u16;
-        let own = self.groups.get(&own_group).copied().unwrap_or(self.of_anybody());
-        // Linux ignores a list whose mask is empty, so those whom it keeps out would count as others.
-        let others = if bits(3) == 0 { 0 } else { self.others & bits(0) };
-        let mut entries =
-            BTreeMap::from([(OWNER, bits(6)), (OWN_GROUP, own), (MASK, bits(3)), (OTHERS, others)]);
-        entries.extend(self.users.iter().map(|(user, rights)| ((USER, *user), *rights)));
-        entries.extend(self.groups.iter().map(|(group, rights)| ((GROUP, *group), *rights)));
-        encode(entries)
-    }
 }
 
 #[cfg(test)]
@@ -198,16 +153,5 @@ mod tests {
         let without_one = Access::of(1, 10, 0o644, Some(&encode(list.into()))).without(&[1]);
         assert!(plain(10, 0o644).exceeds(&without_one));
         assert!(!without_one.exceeds(&plain(10, 0o644)));
-    }
-
-    #[test]
-    fn behind_another_directory_only_those_are_left_who_can_enter_both() {
-        let list = [(OWNER, 7), ((USER, 5), 7), (OWN_GROUP, 7), ((GROUP, 20), 7), (OTHERS, 5)];
-        let inner = Access::of(1, 10, 0o775, Some(&encode(list.into())));
-        let list = [(OWNER, 7), ((USER, 6), 0), (OWN_GROUP, 7), (OTHERS, 0)];
-        let both = inner.behind(&Access::of(1, 20, 0o770, Some(&encode(list.into()))));
-        assert_eq!(both.users, [(1, 7), (6, 0)].into());
-        assert_eq!(both.groups, [(10, 0), (20, 7)].into());
-        assert_eq!(both.others, 0);
     }
 }

@@ -5,11 +5,15 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 
+use nix::unistd::geteuid;
 use rustix::fs::{AtFlags, OFlags, StatxFlags, statx};
 
 use super::TakenRights;
-use super::privacy::{access_to, is_no_model, pass_on_rights, restrict_like, rights_of};
+use super::privacy::{
+    access_to, is_no_model, is_refusal, pass_on_rights, restrict_like, rights_of,
+};
 use super::unmapped::is_own;
 use crate::folder::hard_link;
 use crate::is_full;
@@ -38,6 +42,11 @@ impl Held {
         statx(&self.file, "", afresh, StatxFlags::MODE)?;
         Ok(rights_of(&self.file)? != self.rights)
     }
+}
+
+/// A colleague has made the file, or all files have one mode. No other try would go better.
+fn unless_refused(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if is_refusal(&error) { Ok(()) } else { Err(error) })
 }
 
 /// Whether the file at `path`, which has taken what it can of the rights of `model`, needs a copy for the rest.
@@ -80,7 +89,7 @@ impl Heir {
         };
         let mut new = Held::new(root.open_file(path, OFlags::RDONLY)?.0)?;
         if new.rights != old.rights {
-            pass_on_rights(&old.file, &new.file)?;
+            unless_refused(pass_on_rights(&old.file, &new.file))?;
             new = Held::new(new.file)?;
         }
         Ok(Some(Self { new, old }))
@@ -106,12 +115,26 @@ impl Heir {
         Ok(Some(self))
     }
 
-    /// For when the new file has the name.
-    pub fn catch_up(&self) -> io::Result<()> {
+    /// For when the new file has the name. Gives false if it is a colleague's, and has missed a change.
+    pub fn catch_up(&self) -> io::Result<bool> {
         // If both have been changed, the change to the new one is the later.
-        if self.old.has_changed()? && !self.new.has_changed()? {
-            pass_on_rights(&self.old.file, &self.new.file)?;
+        if !self.old.has_changed()? || self.new.has_changed()? {
+            return Ok(true);
         }
-        Ok(())
+        let passed_on = pass_on_rights(&self.old.file, &self.new.file);
+        if self.new.file.metadata()?.uid() == geteuid().as_raw() {
+            return passed_on.map(|()| true);
+        }
+        // A refusal that leaves the file narrower is no error, so only a look tells.
+        unless_refused(passed_on)?;
+        self.new.has_changed()
+    }
+
+    /// Gives the change that the new file has missed to its copy at `path`, unless a later one has come.
+    pub fn pass_to_copy(&self, root: &Dir, path: &str) -> io::Result<()> {
+        if self.new.has_changed()? {
+            return Ok(());
+        }
+        pass_on_rights(&self.old.file, &root.open_file(path, OFlags::RDONLY)?.0)
     }
 }

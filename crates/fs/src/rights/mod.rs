@@ -17,7 +17,10 @@ use futures::future::BoxFuture;
 use crate::OpenFile;
 
 /// The second half of [`Rights::take_rights`].
-pub type LateRights = BoxFuture<'static, io::Result<()>>;
+pub type LateRights = BoxFuture<'static, io::Result<Option<MissedRights>>>;
+
+/// A change of rights that a colleague's file could not be given. This gives it to the file at a path.
+pub type MissedRights = Box<dyn FnOnce(String) -> BoxFuture<'static, io::Result<()>> + Send>;
 
 /// What has come of [`Rights::take_rights`].
 pub enum TakenRights {
@@ -37,11 +40,10 @@ pub trait Rights: Send + Sync {
     async fn create_like(&self, path: &str, _model: &str) -> io::Result<Arc<dyn OpenFile>>;
     /// The rights of the file at `path`, as bytes to compare. `None` if everybody may read it, or there is none.
     async fn private_rights(&self, _path: &str) -> io::Result<Option<Vec<u8>>>;
-    /// Closes the new directory `dir` to whoever cannot enter the directory `goal`.
-    async fn close_like(&self, _dir: &str, _goal: &str) -> io::Result<()>;
-    /// As [`write_new`](crate::Data::write_new), for a file that is closed to whoever cannot enter the directory `goal`.
-    async fn write_closed_like(&self, path: &str, _goal: &str, contents: Vec<u8>)
-    -> io::Result<()>;
+    /// Closes the directory `dir` to all but its owner, if the file system can.
+    async fn close_dir(&self, _dir: &str) -> io::Result<()>;
+    /// As [`write_new`](crate::Data::write_new), for a file that is closed to other users, if the file system can.
+    async fn write_closed(&self, path: &str, contents: Vec<u8>) -> io::Result<()>;
     /// Makes the file or the directory at `path` as private as the file `model`, whose bytes it is to hold.
     async fn restrict_like(&self, _path: &str, _model: &str) -> io::Result<()>;
     /// Gives the file at `path` the rights of `model`, which it is about to replace, as far as this user

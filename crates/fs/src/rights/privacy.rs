@@ -1,4 +1,4 @@
-//! Keeping what replaces a private file, or is on its way into a private directory, as private.
+//! Keeping what replaces a private file as private.
 
 use std::ffi::CStr;
 use std::fs::{File, Metadata, Permissions};
@@ -13,7 +13,7 @@ use rustix::fs::{
 use rustix::io::Errno;
 use sheaf_net::os::is_unmapped;
 
-use super::access_list::{Access, ENTER, differ_only_in_mode, names_unmapped, naming, withholds};
+use super::access_list::{Access, differ_only_in_mode, names_unmapped, naming, withholds};
 use super::unmapped::has_usual_group;
 use crate::attribute;
 use crate::if_present;
@@ -27,7 +27,6 @@ const SET_GROUP: u32 = 0o2000;
 const READ_AND_WRITE: u32 = 0o600;
 const READ: u16 = 4;
 const ALL_MAY_READ: u32 = 0o044;
-const ALL_MAY_ENTER: u32 = 0o011;
 
 /// Gives `to` the group, access control list and mode of `from`, and the owner if this is root.
 /// Where that cannot be done in full, `to` lets in fewer people, and never others.
@@ -171,12 +170,6 @@ fn list_keeps_out_a_reader(file: &File) -> io::Result<bool> {
     Ok(list_of(file)?.is_some_and(|list| withholds(&list, READ)))
 }
 
-/// The access control list of the directory at `path`, if it keeps anybody from entering.
-fn closing_list(root: &Dir, path: &str) -> io::Result<Option<Vec<u8>>> {
-    let list = list_at(root, path, || root.open_dir(path))?;
-    Ok(list.filter(|list| withholds(list, ENTER)))
-}
-
 /// The access control list of whatever is at `path`, which this user may be unable to `open`.
 fn list_at(
     root: &Dir,
@@ -239,7 +232,7 @@ pub fn create_like(root: &Dir, path: &str, model: &str) -> io::Result<File> {
     if matches!(readers, Readers::All) {
         return root.create(path, OFlags::empty(), FILE_MODE);
     }
-    let file = root.create(path, OFlags::empty(), Mode::from_raw_mode(READ_AND_WRITE))?;
+    let file = create_closed(root, path)?;
     if let Readers::Like(model) = readers {
         open_like(&model, &file)?;
     }
@@ -287,99 +280,16 @@ pub fn is_no_model(error: &io::Error) -> bool {
     matches!(error.kind(), NotFound | NotADirectory | InvalidData | InvalidFilename)
 }
 
-/// A directory that not everybody can enter.
-struct Closed<'a> {
-    path: &'a str,
-    mode: u32,
-    group: u32,
-    /// Its access control list, if that keeps anybody out.
-    list: Option<Vec<u8>>,
-    access: Access,
-}
-
-fn is_closed_by_mode(mode: u32) -> bool {
-    mode & ALL_MAY_ENTER != ALL_MAY_ENTER
-}
-
-/// The closed ones of the directory `goal` and those of its ancestors that exist, the outermost first.
-fn closed_on_the_way<'a>(root: &Dir, goal: &'a str) -> io::Result<Vec<Closed<'a>>> {
-    let ends = goal.match_indices('/').map(|(end, _)| end).chain([goal.len()]);
-    let mut closed = Vec::new();
-    for path in ends.map(|end| &goal[..end]) {
-        let found = match root.stat(path, StatxFlags::MODE | StatxFlags::UID | StatxFlags::GID) {
-            // Whatever stands in the way is reported by the step that needs to pass it.
-            Err(error) if is_no_model(&error) => break,
-            found => found?,
-        };
-        let mode = u32::from(found.stx_mode);
-        if mode & libc::S_IFMT != libc::S_IFDIR {
-            break;
-        }
-        let list = closing_list(root, path)?;
-        if is_closed_by_mode(mode) || list.is_some() {
-            let access = Access::of(found.stx_uid, found.stx_gid, mode, list.as_deref());
-            closed.push(Closed { path, mode, group: found.stx_gid, list, access });
-        }
-    }
-    Ok(closed)
-}
-
-/// Closes the new directory `dir` to whoever cannot enter the directory `goal`, or those of its
-/// ancestors that exist. That also stops one who has opened `dir` already.
-pub fn close_like(root: &Dir, dir: &str, goal: &str) -> io::Result<()> {
-    let closed = closed_on_the_way(root, goal)?;
-    if closed.is_empty() {
-        return Ok(());
-    }
-    let dir = root.open_dir(dir)?;
-    close(root, &dir, dir.metadata()?.mode(), &closed)
-}
-
-/// Creates `path` for this process to write. Just those may read it who could list a directory that
-/// is [closed like](close_like) `goal`.
-pub fn create_closed_like(root: &Dir, path: &str, goal: &str) -> io::Result<File> {
-    let closed = closed_on_the_way(root, goal)?;
-    if closed.is_empty() {
-        return root.create(path, OFlags::empty(), FILE_MODE);
-    }
-    // Whoever opened it before a change of mode could read all that is written later.
-    let file = root.create(path, OFlags::empty(), Mode::from_raw_mode(READ_AND_WRITE))?;
-    // Some file systems have one mode for all files, and refuse to change it.
-    let has_own_mode = file.metadata()?.mode() & (GROUP | OTHERS) == 0;
-    match close(root, &file, READ_AND_WRITE | ALL_MAY_READ, &closed) {
-        Err(error) if has_own_mode => Err(error),
-        _ => Ok(file),
+/// Closes the directory `dir` to all but its owner. That also stops one who has opened it already.
+pub fn close_dir(root: &Dir, dir: &str) -> io::Result<()> {
+    match restrict_dir(&root.open_dir(dir)?, &Readers::Unknown) {
+        // Some file systems have one mode for all directories, so no other is closed either.
+        Err(error) if is_refusal(&error) => Ok(()),
+        closed => closed,
     }
 }
 
-/// Closes `new` to whoever cannot pass all the `closed` directories. Its mode is at most the `allowed` one.
-fn close(root: &Dir, new: &File, mut allowed: u32, closed: &[Closed]) -> io::Result<()> {
-    let Some(innermost) = closed.last() else { return Ok(()) };
-    let kept = allowed & (OWNER | SET_GROUP);
-    let model = root.open_dir(innermost.path)?;
-    // Where lists and directories differ, one list names those who can pass them all.
-    let ways = closed.iter().rev().map(|it| it.access.clone());
-    if closed.iter().any(|it| it.list != innermost.list)
-        && !closed.iter().any(|it| is_unmapped(it.group))
-        && let Some(access) = ways.reduce(|inner, outer| inner.behind(&outer))
-    {
-        fchown(new, None, Some(innermost.group)).ok();
-        let joint = access.to_list(new.metadata()?.gid(), allowed);
-        if fsetxattr(new, ACCESS_LIST, &joint, XattrFlags::empty()).is_ok() {
-            return pass_on_owner(&model, new);
-        }
-    }
-    for outer in closed {
-        // A directory has one group, so it cannot ask for membership of two. Colleagues who share
-        // by one list may each have a group of their own.
-        let has_same_list = outer.list == innermost.list;
-        let has_same_group = outer.group == innermost.group
-            && (!is_unmapped(outer.group) || has_usual_group(outer.mode));
-        let is_alike = has_same_group || (has_same_list && outer.list.is_some());
-        // Nor can it have two lists.
-        let needs_own_list = !has_same_list && !is_closed_by_mode(outer.mode);
-        allowed &= if is_alike && !needs_own_list { outer.mode } else { OWNER };
-    }
-    set_mode(new, pass_on_group(&model, new)? & allowed | kept)?;
-    pass_on_owner(&model, new)
+/// Creates `path` for this process to write, and for no other user to read.
+pub fn create_closed(root: &Dir, path: &str) -> io::Result<File> {
+    root.create(path, OFlags::empty(), Mode::from_raw_mode(READ_AND_WRITE))
 }

@@ -16,6 +16,11 @@ use parking_lot::Mutex;
 /// One for each of etcd's three members, and one for brief uses, such as looking up their names.
 const RESERVE: u64 = 4;
 const LOG_EVERY: Duration = Duration::from_secs(10);
+/// A link that could not be dialled is dialled again well within this time.
+const SHORTAGE_COUNTS_FOR: Duration = Duration::from_secs(30);
+
+/// When descriptors last ran out, and the advice that was given.
+static LAST_SHORTAGE: Mutex<Option<(Instant, String)>> = Mutex::new(None);
 
 /// The soft limit and the hard one.
 fn limits() -> (u64, u64) {
@@ -54,6 +59,13 @@ pub fn refuse_reserve(descriptor: &impl AsRawFd) -> io::Result<()> {
     })
 }
 
+/// Which limit to raise, if this process has lately lacked descriptors. It is for an error that only
+/// counts the peers that have answered, and cannot say why the others have not.
+pub fn recent_shortage() -> Option<String> {
+    let (at, advice) = LAST_SHORTAGE.lock().clone()?;
+    (at.elapsed() < SHORTAGE_COUNTS_FOR).then_some(advice)
+}
+
 /// If `error` is a lack of descriptors, says which limit to raise, and logs that now and then.
 /// The soft limit is raised too if it can be, so that another try may succeed.
 pub fn explain_shortage(error: io::Error) -> io::Error {
@@ -65,6 +77,7 @@ pub fn explain_shortage(error: io::Error) -> io::Error {
     };
     raise_descriptor_limit();
     let message = format!("out of file descriptors: raise {limit}");
+    *LAST_SHORTAGE.lock() = Some((Instant::now(), message.clone()));
     let mut last_logged = LAST_LOGGED.lock();
     if last_logged.is_none_or(|last| last.elapsed() >= LOG_EVERY) {
         *last_logged = Some(Instant::now());

@@ -11,6 +11,7 @@ use sheaf_core::codec::{decode, encode};
 
 use super::credentials::Credentials;
 use super::frame::invalid;
+use super::pass::PassCheck;
 use super::socket::{Priority, Stream};
 use super::tls::Tls;
 use super::writer::FrameWriter;
@@ -80,22 +81,29 @@ async fn dial_once(keys: &Credentials, address: &Address, priority: Priority) ->
 }
 
 /// The listening end's part.
-pub async fn greet(stream: Stream, keys: Credentials, terms: Terms) -> io::Result<Pipe> {
+pub async fn greet(
+    stream: Stream,
+    keys: Credentials,
+    terms: Terms,
+    check: PassCheck,
+) -> io::Result<Pipe> {
     let protection = terms.protection;
-    Ok(answer(stream, keys, Ok(terms)).await?.into_pipe(protection))
+    Ok(answer(stream, keys, Ok(terms), check).await?.into_pipe(protection))
 }
 
 /// The listening end's part, if it cannot keep the connection. `why` completes "it is".
 pub async fn turn_away(stream: Stream, keys: Credentials, why: String) -> io::Result<()> {
-    answer(stream, keys, Err(why)).await.map(drop)
+    answer(stream, keys, Err(why), PassCheck::new(false)).await.map(drop)
 }
 
 async fn answer(
     stream: Stream,
     keys: Credentials,
     greeting: Greeting,
+    check: PassCheck,
 ) -> io::Result<Authenticated> {
-    let connection = ServerConnection::new(keys.keys_for(&stream)?.listening).map_err(invalid)?;
+    let Keys { listening, pass, .. } = keys.keys_for(&stream)?;
+    let connection = ServerConnection::new(pass.checked_by(&listening, check)).map_err(invalid)?;
     let mut halves = Authenticated::authenticate(stream, connection.into()).await?;
     halves.writer.send(vec![Frame::new(encode(&greeting), Vec::new())]).await?;
     Ok(halves)

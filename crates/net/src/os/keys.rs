@@ -24,6 +24,7 @@ use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedProtocolVersion};
 use sheaf_core::message::PROTOCOL_VERSION;
 
+use super::pass::Pass;
 use crate::Secret;
 
 const CERTIFICATE_FILE: &str = "cert.pem";
@@ -37,6 +38,7 @@ pub struct Keys {
     pub(super) listening: Arc<ServerConfig>,
     foreign: Arc<ClientConfig>,
     authority: CertificateDer<'static>,
+    pub(super) pass: Pass,
 }
 
 impl Keys {
@@ -148,11 +150,14 @@ impl Keys {
             .with_cert_resolver(ours);
         listening.send_tls13_tickets = 0;
         listening.alpn_protocols = dialing.alpn_protocols.clone();
+        let pass = Pass::of(&authority);
+        dialing.alpn_protocols.push(pass.as_protocol());
         Ok(Self {
             dialing: dialing.into(),
             listening: listening.into(),
             foreign: foreign.into(),
             authority,
+            pass,
         })
     }
 }

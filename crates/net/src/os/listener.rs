@@ -4,7 +4,8 @@
 //! handshake makes way, so strangers who stall cannot keep others out. It is first given a grace
 //! period, so that in a crowd of honest clients the late ones wait and do not push the early out.
 //! Grace is counted in ticks, which stretch when it is we who are too busy to finish handshakes.
-//! A caller who has not even begun its handshake gets far less, or a queue of such would outlast a dial.
+//! Only a caller who shows the [pass](super::pass) gets that grace, or a queue of strangers would outlast a
+//! dial. One whose first message lacks it gets none, and one who has yet to send that message gets little.
 //!
 //! A listener that is short of descriptors tells each caller so, and hangs up.
 
@@ -29,12 +30,16 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::credentials::Credentials;
 use super::handshake::{Terms, greet, turn_away};
+use super::pass::PassCheck;
 use super::socket::{self, Priority, Stream, StreamWatch, explain};
+use super::unmapped::OwnName;
 use super::{Site, address, descriptors, sys};
-use crate::{Address, Interface, Listener, Pipe, Watched};
+use crate::{Address, Interface, Listener, Pipe, Watched, above_standard};
 
 const MAX_HANDSHAKES: u64 = 512;
 const LEAST_HANDSHAKES: u64 = 8;
+/// With so many handshakes in progress, a caller without the pass is not worth a signature.
+const CROWD: usize = 64;
 /// How often to look for a free place while there is none.
 const TICK: Duration = Duration::from_millis(5);
 const GRACE_TICKS: u32 = 100;
@@ -63,6 +68,7 @@ pub struct OsListener {
     /// Each holds a descriptor, and so the limit on those is the limit on this.
     pipes: mpsc::UnboundedReceiver<Pipe>,
     turned_away: TurnedAway,
+    own_name: Option<OwnName>,
     _acceptor: AbortOnDropHandle<()>,
 }
 
@@ -90,7 +96,8 @@ impl OsListener {
         };
         LISTENERS.fetch_add(1, Relaxed);
         let _acceptor = AbortOnDropHandle::new(tokio::spawn(acceptor.run()));
-        Ok(Self { address, listening, pipes, turned_away, _acceptor })
+        let own_name = place.is_unix().then(|| OwnName::note(place));
+        Ok(Self { address, listening, pipes, turned_away, own_name, _acceptor })
     }
 
     /// Listens on `interface`, or else on the best. The search for a free port starts at a `random` one.
@@ -143,6 +150,8 @@ impl Listener for OsListener {
 
 impl Drop for OsListener {
     fn drop(&mut self) {
+        // Once the socket is closed, anybody can take its name.
+        self.own_name = None;
         if let (Some(socket), Address::Local(_)) = (self.listening.lock().take(), &self.address) {
             // A forked child keeps the socket and its name. Callers must not wait there for ever.
             socket.get_ref().shutdown(Shutdown::Both).ok();
@@ -166,13 +175,18 @@ struct Handshake {
     /// The tick at which it began.
     began: u64,
     stream: StreamWatch,
+    pass: PassCheck,
     task: AbortOnDropHandle<()>,
 }
 
 impl Handshake {
     fn has_had_grace(&self, now: u64) -> bool {
         let age = now - self.began;
-        age >= GRACE_TICKS.into() || age >= MUTE_GRACE_TICKS.into() && self.stream.is_mute()
+        let is_stranger = match self.pass.was_shown() {
+            Some(has_pass) => !has_pass,
+            None => age >= MUTE_GRACE_TICKS.into() && !self.stream.has_unread(),
+        };
+        is_stranger || age >= GRACE_TICKS.into()
     }
 }
 
@@ -229,7 +243,7 @@ impl Acceptor {
         let Some(listening) = &*self.listening.lock() else { return Poll::Pending };
         loop {
             let accept =
-                |listening: &AsyncFd<Socket>| descriptors::open(|| listening.get_ref().accept());
+                |listening: &AsyncFd<Socket>| descriptors::open(|| accept(listening.get_ref()));
             match ready!(listening.poll_read_ready(context))?.try_io(accept) {
                 Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionAborted => {}
                 Ok(arrival) => return Poll::Ready(arrival),
@@ -257,7 +271,8 @@ impl Acceptor {
     fn start_greeting(&mut self, socket: Socket, peer: SockAddr) -> io::Result<()> {
         let stream = Stream::adopt(socket, &peer)?;
         let watch = stream.watch();
-        let greeting = greet(stream, self.keys.clone(), self.terms.clone());
+        let pass = PassCheck::new(self.handshakes.len() >= CROWD);
+        let greeting = greet(stream, self.keys.clone(), self.terms.clone(), pass.clone());
         self.turned_away.update(Option::take);
         let (admitted, peer) = (self.admitted.clone(), peer.as_socket());
         let handshake = tokio::spawn(async move {
@@ -271,7 +286,17 @@ impl Acceptor {
             }
         });
         let task = AbortOnDropHandle::new(handshake);
-        self.handshakes.push_back(Handshake { began: self.ticks, stream: watch, task });
+        self.handshakes.push_back(Handshake { began: self.ticks, stream: watch, pass, task });
         Ok(())
     }
+}
+
+fn accept(listening: &Socket) -> io::Result<(Socket, SockAddr)> {
+    let mut peer = None;
+    let socket = above_standard(|| {
+        let (socket, address) = listening.accept()?;
+        peer = Some(address);
+        Ok(socket)
+    })?;
+    Ok((socket, peer.ok_or(io::ErrorKind::ConnectionAborted)?))
 }

@@ -4,9 +4,11 @@ use std::ffi::OsString;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
+use sheaf_core::file_errors::folder_error;
 use sheaf_core::folder::FolderOptions;
 use sheaf_core::{SheafError, Status};
 
+use super::PathMeaning;
 use super::variables::{self, Lookup, environment};
 
 /// What `SHEAF_CLUSTER` or `SHEAF_STORE` names. A path converts to a cluster file.
@@ -47,13 +49,17 @@ impl Location {
         }
     }
 
-    /// A folder or a cluster file, whichever is at `path`. Without one, what the environment names.
+    /// A folder or a cluster, whichever is at `path`. Without one, what the environment names.
     pub fn at_or_from_env(path: Option<PathBuf>) -> Result<Self, SheafError> {
         variables::warn_of_ignored();
-        match path {
-            Some(folder) if folder.is_dir() => Self::folder(folder, &environment),
-            Some(cluster_file) => Self::cluster(cluster_file, &environment),
-            None => Self::from_variables(&environment),
+        let Some(path) = path else { return Self::from_variables(&environment) };
+        let unusable = |error| folder_error(&path.display().to_string(), &error);
+        match PathMeaning::of(&path).map_err(unusable)? {
+            PathMeaning::NoDirectory | PathMeaning::ClusterFolder => {
+                Self::cluster(path, &environment)
+            }
+            // The join refuses the second, as it does for every interface.
+            PathMeaning::Store | PathMeaning::Within { .. } => Self::folder(path, &environment),
         }
     }
 
@@ -72,7 +78,9 @@ impl Location {
         let format = variables::word(variable, "SHEAF_FORMAT")?.unwrap_or_default();
         let keep = variables::parsed(variable, "SHEAF_KEEP")?;
         let from = variables::path(variable, "SHEAF_FROM")?;
-        Ok(Self::Folder(path, FolderOptions { format, keep, ..Default::default() }, from))
+        let trusts_network = variables::trusts_network(variable)?;
+        let options = FolderOptions { format, keep, trusts_network, ..Default::default() };
+        Ok(Self::Folder(path, options, from))
     }
 
     /// The same location, if its relative paths start at `dir`.

@@ -14,6 +14,8 @@ mod handshake;
 mod keys;
 mod listener;
 mod location;
+mod pass;
+mod path_meaning;
 mod reader;
 mod runtime;
 mod signals;
@@ -31,10 +33,13 @@ mod wake_mark;
 mod writer;
 
 pub use address::{ip_for_job, listening_place};
-pub use descriptors::{descriptor_limit, explain_shortage, raise_descriptor_limit};
+pub use descriptors::{
+    descriptor_limit, explain_shortage, raise_descriptor_limit, recent_shortage,
+};
 pub use frame::Protection;
 pub use keys::Keys;
 pub use location::{CLUSTER_FILE, Location, cluster_file};
+pub use path_meaning::{PathMeaning, if_visible, names_in};
 pub use reader::{Decrypt, FrameReader};
 pub use runtime::Runtime;
 pub use signals::{GuestStderr, block_signals};

@@ -36,7 +36,10 @@ use super::{Site, block_signals, handshake, prepare_for, processor_time, stack_s
 use crate::headroom::{
     has_ample_room, has_limit, has_room_for_thread, leaves_headroom, thread_size,
 };
-use crate::{Address, Host, Interface, Listener, Machine, Mount, Pipe, Secret, SharedMemory};
+use crate::{
+    Address, Host, Interface, Listener, Machine, MaskedTraps, Mount, Pipe, Secret, SharedMemory,
+    occupy_standard_descriptors,
+};
 
 const MAX_BLOCKING_THREADS: usize = 64;
 const BLOCKING_THREAD_LINGERS: Duration = Duration::from_secs(5);
@@ -133,6 +136,8 @@ impl Runtime {
 
     /// Runs `future` on the calling thread. Several threads may do so at once.
     pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        occupy_standard_descriptors();
+        let _masked = MaskedTraps::begin();
         self.threads.block_on(future)
     }
 }
@@ -163,6 +168,7 @@ fn start_threads(
 ) -> io::Result<Threads> {
     // A thread that gets its stack, and nothing more, aborts the process as it starts.
     leaves_headroom(workers * stack_size())?;
+    occupy_standard_descriptors();
     let mut builder = Builder::new_multi_thread();
     builder
         .worker_threads(workers)

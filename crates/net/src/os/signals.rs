@@ -6,9 +6,12 @@ use nix::sys::signal::Signal::{SIGBUS, SIGFPE, SIGILL, SIGPIPE, SIGSEGV, SIGSYS}
 use nix::sys::signal::{SigSet, SigmaskHow};
 
 use super::sys;
+use crate::MaskedTraps;
 
 /// Leaves signals to the application's threads, except those that this thread would itself cause.
+/// Its floating-point arithmetic causes none.
 pub fn block_signals() {
+    std::mem::forget(MaskedTraps::begin());
     let mut signals = SigSet::all();
     [SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGSYS].into_iter().for_each(|fault| signals.remove(fault));
     signals.thread_block().ok();

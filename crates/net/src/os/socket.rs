@@ -7,7 +7,7 @@ use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSlice, Read};
 use std::mem::MaybeUninit;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
@@ -20,7 +20,7 @@ use tokio::io::{AsyncRead, ReadBuf};
 
 use super::wake_mark::WakeMark;
 use super::{address, descriptors, sys, unmapped};
-use crate::Address;
+use crate::{Address, above_standard};
 
 /// Room for all the parcels that a rank may have on their way.
 const LOCAL_SEND_BUFFER: usize = 2 << 20;
@@ -50,35 +50,28 @@ pub enum Priority {
 /// One clone may read while another writes. The socket closes with the last.
 pub struct Stream {
     socket: Arc<AsyncFd<Socket>>,
-    has_written: Arc<AtomicBool>,
     pub is_tcp: bool,
     wake_mark: WakeMark,
 }
 
 impl Clone for Stream {
     fn clone(&self) -> Self {
-        Self {
-            socket: self.socket.clone(),
-            has_written: self.has_written.clone(),
-            is_tcp: self.is_tcp,
-            wake_mark: WakeMark::new(),
-        }
+        Self { socket: self.socket.clone(), is_tcp: self.is_tcp, wake_mark: WakeMark::new() }
     }
 }
 
 /// A look at a [`Stream`] that does not keep it open.
 pub struct StreamWatch {
     socket: Weak<AsyncFd<Socket>>,
-    has_written: Arc<AtomicBool>,
 }
 
 impl StreamWatch {
-    /// Whether the other end has sent nothing that was worth an answer, and nothing is unread.
-    pub fn is_mute(&self) -> bool {
+    /// Whether the other end has sent something that this end has yet to read.
+    pub fn has_unread(&self) -> bool {
         let is_unread = |socket: Arc<AsyncFd<Socket>>| {
             socket.get_ref().peek(&mut [MaybeUninit::uninit()]).is_ok_and(|bytes| bytes > 0)
         };
-        !self.has_written.load(Relaxed) && !self.socket.upgrade().is_some_and(is_unread)
+        self.socket.upgrade().is_some_and(is_unread)
     }
 }
 
@@ -87,16 +80,11 @@ impl Stream {
     pub fn adopt(socket: Socket, peer: &SockAddr) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         let socket = Arc::new(sys::register(socket)?);
-        Ok(Self {
-            socket,
-            has_written: Arc::default(),
-            is_tcp: !peer.is_unix(),
-            wake_mark: WakeMark::new(),
-        })
+        Ok(Self { socket, is_tcp: !peer.is_unix(), wake_mark: WakeMark::new() })
     }
 
     pub fn watch(&self) -> StreamWatch {
-        StreamWatch { socket: Arc::downgrade(&self.socket), has_written: self.has_written.clone() }
+        StreamWatch { socket: Arc::downgrade(&self.socket) }
     }
 
     /// Connects to the first of the address's places that answers.
@@ -177,7 +165,6 @@ impl Stream {
         let mut slices: Vec<_> = parts.map(|part| IoSlice::new(part)).collect();
         let mut unsent = &mut slices[..];
         while !unsent.is_empty() {
-            self.has_written.store(true, Relaxed);
             let next = &unsent[..unsent.len().min(MAX_SLICES)];
             let sent = poll_fn(|context| self.poll_write(context, next)).await.map_err(explain)?;
             self.count(&SENT, sent);
@@ -239,7 +226,7 @@ impl AsyncRead for Stream {
 /// A socket for `place` that never blocks, and closes on `exec`.
 pub fn open(place: &SockAddr, priority: Priority) -> io::Result<Socket> {
     let kind = Type::STREAM.nonblocking();
-    let socket = descriptors::open(|| Socket::new(place.domain(), kind, None))?;
+    let socket = descriptors::open(|| above_standard(|| Socket::new(place.domain(), kind, None)))?;
     if priority == Priority::Ordinary {
         descriptors::refuse_reserve(&socket)?;
     }

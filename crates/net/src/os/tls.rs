@@ -93,7 +93,8 @@ fn verdict(error: Error) -> io::Error {
         Error::InvalidCertificate(_)
         | Error::NoCertificatesPresented
         | Error::AlertReceived(
-            Alert::BadCertificate
+            Alert::AccessDenied
+            | Alert::BadCertificate
             | Alert::CertificateExpired
             | Alert::CertificateRequired
             | Alert::CertificateUnknown

@@ -5,14 +5,37 @@
 
 use std::fs::read_to_string;
 
-use nix::sys::signal::kill;
 use nix::sys::socket::{getsockopt, sockopt};
-use nix::unistd::{Pid, geteuid};
-use socket2::Socket;
+use nix::unistd::{geteuid, getpid};
+use parking_lot::Mutex;
+use socket2::{SockAddr, Socket};
 
 use super::sys;
 
 const OVERFLOW_ID: u32 = 65534;
+
+static OWN_NAMES: Mutex<Vec<SockAddr>> = Mutex::new(Vec::new());
+
+/// A local name at which this process listens, until this is dropped.
+pub struct OwnName(SockAddr);
+
+impl OwnName {
+    pub fn note(name: SockAddr) -> Self {
+        OWN_NAMES.lock().push(name.clone());
+        Self(name)
+    }
+
+    fn is_an_end_of(socket: &Socket) -> bool {
+        let mut ends = [socket.local_addr(), socket.peer_addr()].into_iter().flatten();
+        ends.any(|end| OWN_NAMES.lock().contains(&end))
+    }
+}
+
+impl Drop for OwnName {
+    fn drop(&mut self) {
+        OWN_NAMES.lock().retain(|name| *name != self.0);
+    }
+}
 
 /// Whether the user or the group `id` of a file may stand for anybody.
 pub fn is_unmapped(id: u32) -> bool {
@@ -32,8 +55,9 @@ pub fn is_own_peer(socket: &Socket) -> nix::Result<bool> {
     match getsockopt(socket, sockopt::PeerPidfd) {
         // Unlike its number, this cannot have passed to another process.
         Ok(process) => Ok(sys::may_signal(&process)),
-        // The kernel is older than 6.5. A process that is out of sight has the number 0.
-        Err(ENOPROTOOPT) => Ok(peer.pid() > 0 && kill(Pid::from_raw(peer.pid()), None).is_ok()),
+        // The kernel is older than 6.5, and gives only the number that the peer once had. A stranger
+        // may have had any, but not this process's own since that began to listen.
+        Err(ENOPROTOOPT) => Ok(peer.pid() == getpid().as_raw() && OwnName::is_an_end_of(socket)),
         // The process has ended. A stranger can arrange that, and keep the socket.
         Err(ESRCH | EINVAL) => Ok(false),
         Err(errno) => Err(errno),

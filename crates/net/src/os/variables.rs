@@ -25,10 +25,12 @@ const SETTINGS: &[&str] = &[
     "SHEAF_PATHS",
     "SHEAF_EVERY_RANK",
     "SHEAF_JOB",
+    "SHEAF_LAUNCH",
     "SHEAF_RANK",
     "SHEAF_SIZE",
     "SHEAF_NODE",
     "SHEAF_INTERFACE",
+    "SHEAF_ENCRYPT",
     "SHEAF_SILENCE",
     "SHEAF_LATENESS",
     "SHEAF_DOMAINS",
@@ -47,7 +49,6 @@ const SET_BY_TOOLS: &[&str] = &[
     "SHEAF_FS_SCRIPT",
     "SHEAF_FUZZ_TIMES",
     "SHEAF_INJECTED_BUG",
-    "SHEAF_LAUNCH",
     "SHEAF_PREFIX",
     "SHEAF_PYTHON",
     "SHEAF_ROOT",
@@ -125,6 +126,11 @@ pub fn switch(variable: Lookup, name: &str) -> Result<Option<bool>, SheafError> 
     })
 }
 
+/// Whether `SHEAF_ENCRYPT` is off.
+pub fn trusts_network(variable: Lookup) -> Result<bool, SheafError> {
+    Ok(switch(variable, "SHEAF_ENCRYPT")? == Some(false))
+}
+
 /// Whether a setting may be this long.
 pub fn is_time(time: Duration) -> bool {
     (1..1 << 40).contains(&time.as_millis())
@@ -152,12 +158,49 @@ pub fn path(variable: Lookup, name: &str) -> Result<Option<PathBuf>, SheafError>
     }
     let bare = bare(&typed);
     let meant = split_home(bare).map_or_else(|| bare.into(), |(home, rest)| home.join(rest));
-    // `mkdir "$SHEAF_STORE"` makes the folder just as it was typed, and it may hold checkpoints.
-    let is_literal = meant != Path::new(&typed)
-        && Path::new(&typed)
-            .try_exists()
-            .map_err(|why| sheaf_core::file_errors::file_error("look for", &typed, &why))?;
-    Ok(Some(if is_literal { typed.into() } else { meant }))
+    if meant == Path::new(&typed) {
+        return Ok(Some(meant));
+    }
+    // `mkdir "$SHEAF_STORE"` makes the folder just as it was typed, and either may hold checkpoints.
+    match (Holding::of(Path::new(&typed))?, Holding::of(&meant)?) {
+        (Holding::Saves, Holding::Saves) => Err(Status::Invalid.because(format!(
+            "{name} could mean {typed:?} or {meant:?}, and jobs have used both: move one of them away"
+        ))),
+        (Holding::Missing, _) | (Holding::Nothing, Holding::Nothing) => Ok(Some(meant)),
+        (as_typed, tidied) => Ok(Some(if as_typed < tidied { meant } else { typed.into() })),
+    }
+}
+
+/// What a path holds. The later, the likelier it is to be the one that is meant.
+#[derive(PartialEq, PartialOrd)]
+enum Holding {
+    Missing,
+    Nothing,
+    Something,
+    Saves,
+}
+
+impl Holding {
+    fn of(path: &Path) -> Result<Self, SheafError> {
+        let cannot =
+            |why| sheaf_core::file_errors::file_error("look for", &path.to_string_lossy(), &why);
+        let Ok(entries) = path.read_dir() else {
+            return Ok(if path.try_exists().map_err(cannot)? {
+                Self::Something
+            } else {
+                Self::Missing
+            });
+        };
+        let mut found = Self::Nothing;
+        for entry in entries {
+            let name = entry.map_err(cannot)?.file_name();
+            if name.to_string_lossy().ends_with(sheaf_core::folder::CHECKPOINTS_SUFFIX) {
+                return Ok(Self::Saves);
+            }
+            found = Self::Something;
+        }
+        Ok(found)
+    }
 }
 
 /// What `SHEAF_LOG` asks for.
@@ -296,6 +339,10 @@ mod tests {
         assert_eq!(read(odd.to_str().unwrap()), dir.path().join("run"));
         std::fs::create_dir(&odd).unwrap();
         assert_eq!(read(odd.to_str().unwrap()), odd);
+        std::fs::create_dir_all(dir.path().join("run/f.sheaf")).unwrap();
+        assert_eq!(read(odd.to_str().unwrap()), dir.path().join("run"));
+        std::fs::create_dir(odd.join("f.sheaf")).unwrap();
+        assert_eq!(path(&typed(odd.to_str().unwrap()), "N").unwrap_err().status, Status::Invalid);
     }
 
     #[test]

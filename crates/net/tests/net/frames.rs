@@ -108,8 +108,9 @@ fn heads_are_always_hidden_and_bulk_if_the_listener_says_so() {
 
 #[test]
 fn a_flipped_bit_is_noticed() {
+    const CLEAR: &str = "encrypt = false";
     for (settings, frame) in
-        [("", frame(9000, 0)), ("", frame(0, 9000)), ("encrypt = true", frame(0, 9000))]
+        [(CLEAR, frame(9000, 0)), (CLEAR, frame(0, 9000)), ("", frame(0, 9000))]
     {
         let mut position = 0;
         let flip = move |stretch: &mut [u8]| {
@@ -129,7 +130,7 @@ fn preamble(head: usize, bulk: usize, checksum: u32) -> Vec<u8> {
 /// TLS does this by itself once in sixteen million records.
 #[test]
 fn keys_may_change_between_a_head_and_its_clear_bulk() {
-    let rig = Rig::new("");
+    let rig = Rig::new("encrypt = false");
     let mut listener = rig.host.listen(&loopback()).unwrap();
     let mut tls = rig.speak_tls(&listener.address(), &[protocol()], true);
     tls.read_exact(&mut [0]).unwrap();

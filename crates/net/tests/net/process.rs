@@ -222,3 +222,23 @@ fn a_trap_springs_at_its_step() {
     let trap = folder.path().read_dir().unwrap().next().unwrap().unwrap().file_name();
     assert!(trap.to_str().unwrap().ends_with(".Sealed.sprung"));
 }
+
+#[test]
+fn no_descriptor_takes_the_place_of_a_standard_one_that_is_closed() {
+    in_own_process(|| {
+        let rig = Rig::new("");
+        fn with_closed<T>(make: impl FnOnce() -> T) -> T {
+            // SAFETY: Nothing in this process owns them.
+            (0..2).for_each(|standard| _ = unsafe { libc::close(standard) });
+            let made = make();
+            for standard in 0..2 {
+                let found = fs::read_link(format!("/proc/self/fd/{standard}")).unwrap();
+                assert_eq!(found.as_os_str(), "/dev/null");
+            }
+            made
+        }
+        let runtime = with_closed(|| rig.sibling(|_| {}));
+        with_closed(|| runtime.host().share_memory(4096).unwrap());
+        with_closed(|| runtime.host().listen(&loopback()).unwrap());
+    });
+}

@@ -109,7 +109,7 @@ pub fn loopback() -> Address {
 pub fn every_transport() -> [(Rig, Address); 3] {
     let local = Rig::new("encrypt = true");
     let name = local.local();
-    [(Rig::new(""), loopback()), (Rig::new("encrypt = true"), loopback()), (local, name)]
+    [(Rig::new("encrypt = false"), loopback()), (Rig::new(""), loopback()), (local, name)]
 }
 
 pub fn noise(seed: u64, length: usize) -> Bytes {

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
 use sheaf_core::message::server::{ListAside, ReleaseAside, ServerError, SetAside};
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{AttemptId, Checkpoint, FileName, Report, RunId};
@@ -89,10 +90,15 @@ async fn only_what_the_server_had_at_a_recovery_is_kept_and_it_can_still_be_read
     assert_eq!(rig.get(0, 0, STRIPE).await, Err(ServerError::Missing));
 }
 
+async fn release(rig: &Rig, copies: Vec<String>) -> Result<(), ServerError> {
+    let position = rig.site.catalog.latest(&rig.site.host).await.position;
+    rig.ask(ReleaseAside { copies, position }).await
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_purge_leaves_it_to_reclaiming_to_delete_objects() {
     let rig = with_an_object_aside().await;
-    rig.ask(ReleaseAside(listed(&rig).await.copies)).await.unwrap();
+    release(&rig, listed(&rig).await.copies).await.unwrap();
     assert_eq!(rig.inventory().await, [object(0)]);
     assert_eq!(rig.get(0, 0, STRIPE).await, Ok(()));
     rig.delete([object(0)]).await.unwrap();
@@ -105,7 +111,7 @@ async fn a_purge_is_refused_if_more_was_set_aside_than_it_has_listed() {
     let rig = with_an_object_aside().await;
     let copies = listed(&rig).await.copies;
     recover(&rig).await;
-    assert!(rig.ask(ReleaseAside(copies)).await.is_err());
+    assert!(release(&rig, copies).await.is_err());
     assert_eq!(listed(&rig).await.objects, 1);
 }
 
@@ -166,4 +172,46 @@ async fn what_an_earlier_version_held_back_in_doubt_is_set_aside() {
     let rig = rig.restart().await;
     rig.delete([object(0)]).await.unwrap();
     assert_eq!(listed(&rig).await.objects, 1);
+}
+
+/// The name and the bytes of each file whose name has this `part`.
+fn back_up(rig: &Rig, part: &str) -> Vec<(String, Bytes)> {
+    let names = rig.site.disk.names().into_iter().filter(|name| name.contains(part));
+    let read = |name: &str| rig.files.read(name, 0, rig.files.stat(name).unwrap().length).unwrap();
+    names.map(|name| (name.clone(), read(&name))).collect()
+}
+
+fn put_back(rig: &Rig, backup: &[(String, Bytes)]) {
+    for (name, bytes) in backup {
+        rig.files.create(name).unwrap();
+        rig.files.write(name, 0, bytes).unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_object_that_is_put_back_under_a_running_server_is_kept() {
+    let rig = Rig::new().await;
+    rig.store(0, &[STRIPE]).await;
+    let backup = back_up(&rig, ".sealed");
+    rig.delete([object(0)]).await.unwrap();
+    put_back(&rig, &backup);
+    rig.delete([object(0)]).await.unwrap();
+    assert_eq!(listed(&rig).await.objects, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_is_put_back_under_a_running_server_is_kept() {
+    let rig = Rig::new().await;
+    commit(&rig.site, ATTEMPT, 1, None).await;
+    rig.copy_a_change().await.unwrap();
+    let backup = back_up(&rig, "catalog.");
+    let rig = rig.restart().await;
+    save_over(&rig.site, 2, Some(ATTEMPT)).await;
+    rig.copy_a_change().await.unwrap();
+    assert_eq!(listed(&rig).await, SetAside::default());
+    put_back(&rig, &backup);
+    let position = rig.copy_a_change().await.unwrap();
+    assert_eq!(listed(&rig).await.checkpoints.len(), 1);
+    rig.site.catalog.down.store(true, Relaxed);
+    assert_eq!(rig.restart().await.health().await.position, position);
 }

@@ -190,3 +190,18 @@ async fn a_server_takes_over_the_catalog_of_an_earlier_build() {
     sleep(seconds(60.0)).await;
     rig.copy_a_change().await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_names_an_endless_history_leaves_no_trace() {
+    let rig = Rig::new().await;
+    for count in [u64::MAX / 2 - 1, u64::MAX] {
+        let position =
+            sheaf_core::catalog_log::LogPosition { generation: count, index: count, nonce: 1 };
+        let answer = rig
+            .link
+            .call(&sheaf_core::message::server::Replicate { position, keys: Vec::new() })
+            .await;
+        assert!(!matches!(answer, Ok(Ok(_))));
+    }
+    rig.restart().await.copy_a_change().await.unwrap();
+}

@@ -83,20 +83,24 @@ async fn a_catalog_that_has_lost_a_fence_permits_no_write() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "known issue"]
 async fn a_fence_outlasts_a_catalog_that_goes_back_at_once() {
     let rig = Rig::new().await;
     let backup = rig.site.catalog.back_up().await;
     rig.site.fence_in_catalog().await;
     rig.site.catalog.restore(backup).await;
     rig.site.host.sleep(timeouts::fence_lease(&rig.site.cluster)).await;
-    assert!(rig.put(0, 0, 1).await.is_err(), "known issue: the write was taken");
+    // Another process knows nothing of the fence.
+    assert!(rig.ask(sheaf_core::message::Renew(ATTEMPT)).await);
+    assert_eq!(rig.put(0, 0, 1).await, Err(ServerError::OutOfTouch));
+    assert!(rig.site.catalog.ledger(&rig.site.host).renew(ATTEMPT, &BTreeSet::new()).await);
+    assert_eq!(rig.put(0, 0, 1).await, Err(ServerError::Fenced));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_write_waits_until_a_restarted_catalog_is_verified() {
     let rig = Rig::new().await;
     rig.site.catalog.restore(rig.site.catalog.back_up().await).await;
+    assert!(rig.site.catalog.ledger(&rig.site.host).renew(ATTEMPT, &BTreeSet::new()).await);
     assert_eq!(rig.put(0, 0, 1).await, Ok(rig.boot));
 }
 
@@ -201,16 +205,22 @@ async fn the_injected_bug_lets_a_fenced_write_through() {
     assert_eq!(rig.put(0, 0, 1).await, Ok(rig.boot));
 }
 
-/// A disk that calls `pause` just before it takes a write of an open object.
+/// A disk that calls `pause` just before it makes an open object, or takes a write of one.
 struct PausingDisk {
     disk: Arc<dyn Disk>,
-    pause: Box<dyn Fn() + Send + Sync>,
+    pause: Box<dyn Fn(DiskCall) + Send + Sync>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum DiskCall {
+    Create,
+    Write,
 }
 
 impl Disk for PausingDisk {
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         if name.ends_with(".open") {
-            (self.pause)();
+            (self.pause)(DiskCall::Write);
         }
         self.disk.write(name, offset, bytes)
     }
@@ -228,6 +238,9 @@ impl Disk for PausingDisk {
     }
 
     fn create(&self, name: &str) -> io::Result<()> {
+        if name.ends_with(".open") {
+            (self.pause)(DiskCall::Create);
+        }
         self.disk.create(name)
     }
 
@@ -260,7 +273,10 @@ impl Disk for PausingDisk {
 async fn a_write_that_is_fenced_while_its_server_is_paused_is_refused_and_removed() {
     let site = Site::new(0).await;
     let ledger = site.catalog.ledger(&site.host);
-    let pause = Box::new(move || {
+    let pause = Box::new(move |call| {
+        if call != DiskCall::Write {
+            return;
+        }
         assert_eq!(ledger.renew(ATTEMPT, &BTreeSet::from([EPOCH])).now_or_never(), Some(true));
         // The clock moves when this is first polled.
         tokio::time::advance(seconds(10.0)).now_or_never();
@@ -270,4 +286,25 @@ async fn a_write_that_is_fenced_while_its_server_is_paused_is_refused_and_remove
     assert_eq!(server.put(0, 0, 1).await, Err(ServerError::Fenced));
     assert!(server.get(0, 0, 1).await.is_err());
     assert!(!site.disk.names().iter().any(|name| name.ends_with(".open")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_disk_has_hung_in_making_its_file_a_write_is_made_only_if_it_is_not_fenced() {
+    for is_fenced in [true, false] {
+        let site = Site::new(0).await;
+        let ledger = site.catalog.ledger(&site.host);
+        let pause = Box::new(move |call| match call {
+            DiskCall::Write => assert!(!is_fenced, "a stripe was written after its fence"),
+            DiskCall::Create => {
+                let epochs = BTreeSet::from_iter(is_fenced.then_some(EPOCH));
+                assert_eq!(ledger.renew(ATTEMPT, &epochs).now_or_never(), Some(true));
+                tokio::time::advance(seconds(10.0)).now_or_never();
+            }
+        });
+        let disk = Arc::new(PausingDisk { disk: site.disk.mount(), pause });
+        let server = site.start_on(disk).await.unwrap();
+        assert_eq!(server.put(0, 0, 1).await.err(), is_fenced.then_some(ServerError::Fenced));
+        assert_eq!(server.get(0, 0, 1).await.is_err(), is_fenced);
+        assert_ne!(site.disk.names().iter().any(|name| name.ends_with(".open")), is_fenced);
+    }
 }

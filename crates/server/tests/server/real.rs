@@ -107,7 +107,9 @@ fn saves_and_restarts_on_tmpfs() {
 fn a_write_that_was_damaged_on_the_way_closes_its_link_and_is_not_stored() {
     // A whole stripe, a part of one, and parts of two.
     for (offset, length) in [(0, STRIPE), (7, 100), (STRIPE - 50, 100)] {
-        let machine = Machine::new();
+        let mut machine = Machine::new();
+        // Only bulk in the clear has a checksum. TLS notices damage to any other by itself.
+        Arc::make_mut(&mut machine.site.cluster).encrypt = false;
         machine.live(async |server| {
             let bytes = content(0, 0, length);
             let sent = Some(checksum(&bytes) ^ 1);

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::ops::Deref;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -55,14 +55,36 @@ pub fn seconds(seconds: f64) -> Duration {
     Duration::from_secs_f64(seconds)
 }
 
+/// A catalog that counts its starts.
+#[derive(Default)]
+struct RestartingCatalog {
+    records: MemoryCatalog,
+    incarnation: AtomicU64,
+}
+
+#[async_trait]
+impl Catalog for RestartingCatalog {
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
+        self.records.read(selectors).await
+    }
+
+    async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
+        self.records.swap(swap).await
+    }
+
+    async fn incarnation(&self) -> Result<u64, CatalogError> {
+        Ok(self.incarnation.load(Relaxed))
+    }
+}
+
 /// A catalog whose answers to the server can be late, or not come.
 #[derive(Default)]
 pub struct FlakyCatalog {
-    memory: Arc<MemoryCatalog>,
+    memory: Arc<RestartingCatalog>,
     pub reads: AtomicU64,
     pub delay_ms: AtomicU64,
     pub down: AtomicBool,
-    incarnation: AtomicU64,
+    coordinator: OnceLock<Ledger>,
 }
 
 #[async_trait]
@@ -80,7 +102,7 @@ impl Catalog for FlakyCatalog {
     }
 
     async fn incarnation(&self) -> Result<u64, CatalogError> {
-        Ok(self.incarnation.load(Relaxed))
+        self.memory.incarnation().await
     }
 }
 
@@ -117,12 +139,12 @@ impl FlakyCatalog {
         let removals = self.back_up().await.into_iter().map(|item| (item.key, None));
         let write = removals.chain(backup.into_iter().map(|item| (item.key, Some(item.value))));
         self.memory.swap(&Swap { expect: Vec::new(), write: write.collect() }).await.unwrap();
-        self.incarnation.fetch_add(1, Relaxed);
+        self.memory.incarnation.fetch_add(1, Relaxed);
     }
 
     /// The coordinator's view, which is never late.
     pub fn ledger(&self, host: &Host) -> Ledger {
-        Ledger::new(host, self.memory.clone())
+        self.coordinator.get_or_init(|| Ledger::new(host, self.memory.clone())).clone()
     }
 }
 

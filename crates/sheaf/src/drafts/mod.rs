@@ -28,9 +28,17 @@ pub use sheaf_core::draft::{FIRST_REVISION, JobDraft, Revision};
 pub use sheaf_core::image::Segment;
 pub use sheaf_core::layers::MAX_DEPTH;
 pub use sheaf_core::{ByteRange, FileName, MAX_FILE_SIZE, RunId};
+use sheaf_net::os::variables::environment;
 
 pub use self::append::Appender;
 pub use self::batch::{MemorySpan, SpanBatch};
 pub use self::direct::DirectReader;
 pub use self::session::Session;
+use crate::launcher::JobLauncher;
 pub use crate::permits::{PermitHolder, TransferPermit};
+
+/// The launcher's own name for this launch, which no restart has.
+pub fn name_of_launch() -> Option<String> {
+    let variable = |name: &str| environment(name).filter(|_| name != "SHEAF_JOB");
+    JobLauncher::detect(&variable).run()
+}

@@ -7,8 +7,10 @@ use std::ffi::{c_char, c_int, c_void};
 use sheaf_core::arrays::{Block, MAX_AXES, Order};
 use sheaf_core::table::MAX_BUFFER;
 use sheaf_core::{Checkpoint, Piece, SheafError, Status};
+use sheaf_net::{is_static_or_on_stack, sample_memory};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::convert::{element, guarded, list, text, the_job};
+use super::convert::{element, exclusive, guarded, list, text, the_job};
 use super::metadata::{CMetadata, copy_metadata};
 use crate::blocks::{ensure_room_for_blocks, invalid};
 use crate::log::log_error;
@@ -40,6 +42,10 @@ impl CArray {
             let why = unsafe { text(self.refusal, "refusal") }?;
             return Err(format!("its array {name} {why}"));
         }
+        self.block_named(name)
+    }
+
+    fn block_named(&self, name: &str) -> Result<Block, String> {
         let unknown = |what, value| format!("its array {name} cannot have {what} {value}");
         let element = element(self.element).ok_or_else(|| unknown("type", self.element))?;
         let order = [Order::C, Order::Fortran].get(self.order as usize);
@@ -120,7 +126,7 @@ unsafe extern "C" fn sheaf_save_with(
     count: usize,
     metadata: *const CMetadata,
 ) -> c_int {
-    guarded(|| {
+    let call = || {
         // SAFETY: the header's requirements are passed on.
         let (job, arguments, metadata) = unsafe {
             (the_job(job)?, ArrayArguments::new(file, arrays, count), copy_metadata(metadata))
@@ -134,7 +140,9 @@ unsafe extern "C" fn sheaf_save_with(
         };
         log_error(job.rank(), &outcome);
         outcome.map(drop)
-    })
+    };
+    // SAFETY: the header's requirements are passed on.
+    unsafe { exclusive(job, call) }
 }
 
 #[unsafe(no_mangle)]
@@ -145,7 +153,7 @@ unsafe extern "C" fn sheaf_load(
     arrays: *const CArray,
     count: usize,
 ) -> c_int {
-    guarded(|| {
+    let call = || {
         // SAFETY: the header's requirements are passed on, and it requires a number, if anything.
         let (job, arguments, checkpoint) = unsafe {
             (the_job(job)?, ArrayArguments::new(file, arrays, count), checkpoint.as_mut())
@@ -164,7 +172,9 @@ unsafe extern "C" fn sheaf_load(
         };
         log_error(job.rank(), &outcome);
         outcome.map(drop)
-    })
+    };
+    // SAFETY: the header's requirements are passed on.
+    unsafe { exclusive(job, call) }
 }
 
 /// Begins a save by calling `begin`. If that finds a bad argument, begins a call that fails on all
@@ -173,12 +183,14 @@ unsafe fn begin(
     job: *mut Job,
     begin: impl FnOnce(&mut Job) -> Result<Saving, SheafError>,
 ) -> c_int {
-    guarded(|| {
+    let call = || {
         // SAFETY: the header's requirements are passed on.
         let job = unsafe { the_job(job) }?;
         _ = begin(job).unwrap_or_else(|error| job.begin_refusal_with(error));
         Ok(())
-    })
+    };
+    // SAFETY: the header's requirements are passed on.
+    unsafe { exclusive(job, call) }
 }
 
 #[unsafe(no_mangle)]
@@ -270,4 +282,16 @@ unsafe extern "C" fn sheaf_test(job: *mut Job) -> c_int {
 unsafe extern "C" fn sheaf_wait(job: *mut Job) -> c_int {
     // SAFETY: the header's requirements are passed on.
     guarded(|| unsafe { last_save(job) }?.wait().map(drop))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn sheaf_memory_mark(array: Option<&CArray>) -> u64 {
+    let Some(array) = array else { return 0 };
+    // The call that is given a bad block reports that.
+    let bytes = array.block_named("").and_then(|block| block.memory_bytes()).unwrap_or(0);
+    if bytes == 0 || is_static_or_on_stack(array.data.addr()) {
+        return 0;
+    }
+    let samples = sample_memory(array.data.cast(), bytes as usize).unwrap_or_default();
+    xxh3_64(&samples).max(1)
 }

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_char, c_int};
 use std::mem::ManuallyDrop;
+use std::sync::atomic::Ordering::{Acquire, Release};
 
 use sheaf_core::arrays::Element;
 use sheaf_core::{SheafError, Status};
@@ -37,6 +38,23 @@ pub fn guarded(body: impl FnOnce() -> Result<(), SheafError>) -> c_int {
     let message = result.as_ref().err().map(|error| error.message.replace('\0', ""));
     LAST_ERROR.with_borrow_mut(|last| **last = message.and_then(|text| CString::new(text).ok()));
     result.map_or_else(|error| error.status as c_int, |()| 0)
+}
+
+/// As [`guarded`], for a call that needs the `job` to itself.
+///
+/// A signal's handler may call `exit` during another call, which then never ends. An exit handler
+/// must neither wait for that, nor free the job under it.
+pub unsafe fn exclusive(job: *mut Job, body: impl FnOnce() -> Result<(), SheafError>) -> c_int {
+    // SAFETY: the header requires a job from `sheaf_join`, if anything. This field never changes.
+    let is_in_call = (!job.is_null()).then(|| unsafe { (*job).is_in_call.clone() });
+    let Some(is_in_call) = is_in_call else { return guarded(body) };
+    if is_in_call.swap(true, Acquire) {
+        let why = "the job is in another call, which a signal may have interrupted";
+        return guarded(|| Err(Status::Invalid.because(why)));
+    }
+    let status = guarded(body);
+    is_in_call.store(false, Release);
+    status
 }
 
 pub unsafe fn the_job<'a>(job: *mut Job) -> Result<&'a mut Job, SheafError> {

@@ -15,7 +15,7 @@ use std::hint::black_box;
 use sheaf_core::memory::try_vec;
 use sheaf_core::{Checkpoint, Outcome, Piece, Rank, SheafError, Status};
 
-use self::convert::{guarded, list, text, the_job};
+use self::convert::{exclusive, guarded, list, text, the_job};
 use crate::log::{log_error, log_to_stderr};
 use crate::{CallArguments, Job, Settings};
 
@@ -129,10 +129,12 @@ unsafe extern "C" fn sheaf_write_all(
             inherit: true,
         })
     };
-    guarded(|| {
+    let call = || {
         // SAFETY: the header's requirements are passed on, and a save never writes to the buffer.
         unsafe { collective(job, file, (pieces, count), buffer.cast_mut(), arguments) }.map(drop)
-    })
+    };
+    // SAFETY: the header's requirements are passed on.
+    unsafe { exclusive(job, call) }
 }
 
 #[unsafe(no_mangle)]
@@ -144,7 +146,7 @@ unsafe extern "C" fn sheaf_read_all(
     count: usize,
     buffer: *mut c_void,
 ) -> c_int {
-    guarded(|| {
+    let call = || {
         // SAFETY: the header requires a number there, if anything.
         let checkpoint = unsafe { checkpoint.as_mut() };
         let wanted = checkpoint.as_deref().copied().ok_or("its checkpoint pointer is null");
@@ -158,18 +160,22 @@ unsafe extern "C" fn sheaf_read_all(
         let report = unsafe { collective(job, file, (pieces, count), buffer, arguments) }?;
         checkpoint.into_iter().for_each(|number| *number = report.checkpoint.0);
         Ok(())
-    })
+    };
+    // SAFETY: the header's requirements are passed on.
+    unsafe { exclusive(job, call) }
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn sheaf_leave(job: *mut Job) -> c_int {
-    guarded(|| {
+    let call = || {
         if !job.is_null() {
             // SAFETY: the header requires a job from `sheaf_join` that is not used again.
             unsafe { Box::from_raw(job) }.leave();
         }
         Ok(())
-    })
+    };
+    // SAFETY: the header's requirements are passed on.
+    unsafe { exclusive(job, call) }
 }
 
 #[unsafe(no_mangle)]

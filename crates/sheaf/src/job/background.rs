@@ -85,7 +85,7 @@ impl Job {
             // SAFETY: as in `begin_save_from`; and a copy is aligned as well as the original.
             unsafe {
                 let pieces = std::slice::from_raw_parts(pieces.pointer().cast(), count);
-                call_with_buffer(member, arguments, pieces, buffer).await
+                call_with_buffer(member, arguments, pieces, buffer, |memory| memory).await
             }
         })
     }

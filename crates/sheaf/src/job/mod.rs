@@ -8,6 +8,7 @@ mod arrays;
 mod background;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use sheaf_core::arrays::Contents;
@@ -19,8 +20,8 @@ use sheaf_net::os::Runtime;
 use crate::array_saver::ArraySaver;
 use crate::background::Background;
 use crate::connect::connect;
-use crate::exiting::block_on;
-use crate::memory::{Borrowed, Region};
+use crate::exiting::{block_on, on_a_live_thread};
+use crate::memory::{Borrowed, Checked, Region, Source};
 use crate::{CallArguments, Member, Settings};
 
 /// This process's place in a job. If it is dropped without [`Job::leave`], the other ranks treat
@@ -33,6 +34,8 @@ pub struct Job {
     array_saver: Arc<ArraySaver>,
     /// The arrays and metadata of the checkpoint that was loaded last, if that load succeeded.
     pub(crate) loaded: Option<Contents>,
+    /// Whether C has it in a call. Only there can a second begin, from a signal's handler.
+    pub(crate) is_in_call: Arc<AtomicBool>,
     settings: Settings,
     spare: Arc<SpareMemory>,
     _buffers: ReleaseBuffers,
@@ -55,6 +58,12 @@ impl Job {
 
     /// Joins the job that `settings` describe, and waits for all its other ranks.
     pub fn join_with(settings: &Settings) -> Result<Self, SheafError> {
+        on_a_live_thread(|| Self::connect_and_join(settings))
+    }
+
+    // Its frame is large, and must not be part of the caller's.
+    #[inline(never)]
+    fn connect_and_join(settings: &Settings) -> Result<Self, SheafError> {
         let (site, runtime, context) = connect(&settings.location)?;
         let scope = site.scope();
         let spare = SpareMemory::default();
@@ -66,6 +75,7 @@ impl Job {
             runtime: Arc::new(runtime),
             array_saver: Arc::new(ArraySaver::new(settings.rank, settings.size)),
             loaded: None,
+            is_in_call: Arc::default(),
             settings: settings.clone(),
             spare: Arc::new(spare),
             _buffers: ReleaseBuffers,
@@ -124,6 +134,22 @@ impl Job {
         self.write(arguments, pieces, buffer)
     }
 
+    /// Saves a `buffer` that another program can change, such as a mapped file. The call fails, as
+    /// invalid, if `check` does after any copy from it.
+    pub fn save_checked(
+        &mut self,
+        arguments: CallArguments<'_>,
+        pieces: &[Piece],
+        buffer: &[u8],
+        check: impl Fn() -> Result<(), String> + Send + Sync + 'static,
+    ) -> Outcome {
+        let source = |memory| Checked { memory, check };
+        // SAFETY: the buffer is borrowed for the whole call, and `Checked` never writes to it.
+        self.run(async |member| unsafe {
+            call_with_buffer(member, arguments, pieces, Region::of(buffer), source).await
+        })
+    }
+
     fn write(&mut self, arguments: CallArguments<'_>, pieces: &[Piece], buffer: &[u8]) -> Outcome {
         // SAFETY: the buffer is borrowed for the whole call, and a save never writes to it.
         unsafe { self.call(arguments, pieces, buffer.as_ptr().cast_mut(), buffer.len()) }
@@ -156,7 +182,7 @@ impl Job {
         let buffer = Region::new(start, length);
         // SAFETY: `call_with_buffer` has the same requirements as this function.
         self.run(async |member| unsafe {
-            call_with_buffer(member, arguments, pieces, buffer).await
+            call_with_buffer(member, arguments, pieces, buffer, |memory| memory).await
         })
     }
 
@@ -191,11 +217,12 @@ impl Job {
 
 /// # Safety
 /// As for [`Job::call`].
-async unsafe fn call_with_buffer(
+async unsafe fn call_with_buffer<S: Source + 'static>(
     member: &mut Member,
     arguments: CallArguments<'_>,
     pieces: &[Piece],
     Region { start, length }: Region,
+    source: impl FnOnce(Borrowed) -> S,
 ) -> Outcome {
     let needed = pieces.iter().fold(0u64, |sum, piece| sum.saturating_add(piece.length));
     // An absurd length is refused by the table, which can name the piece.
@@ -203,5 +230,5 @@ async unsafe fn call_with_buffer(
         let why = format!("its pieces have {needed} bytes, but its buffer has {length}");
         return member.refuse(Status::Invalid.because(why)).await;
     }
-    member.call_on(arguments, pieces, Arc::new(Borrowed { start })).await
+    member.call_on(arguments, pieces, Arc::new(source(Borrowed { start }))).await
 }

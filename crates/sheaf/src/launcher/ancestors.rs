@@ -2,34 +2,75 @@
 
 use std::fs;
 
-use sheaf_net::os::variables::Lookup;
+use sheaf_net::os::variables::{Lookup, bare};
 
-/// The words in the file of this name under `/proc`, for each ancestor that lets it be read.
-fn words_of_each(file: &str) -> impl Iterator<Item = Vec<String>> {
-    let parent = |pid: &u32| {
+/// How one process was started.
+pub struct Start {
+    /// Each is `NAME=value`.
+    pub environment: Vec<String>,
+    pub arguments: Vec<String>,
+}
+
+impl Start {
+    pub fn variable(&self, name: &str) -> Option<String> {
+        let value = |pair: &String| Some(pair.strip_prefix(name)?.strip_prefix('=')?.to_owned());
+        self.environment.iter().find_map(value).filter(|value| !bare(value).is_empty())
+    }
+
+    /// Whether it is the daemon that starts the tasks of `srun`.
+    pub fn is_slurms_daemon(&self) -> bool {
+        self.arguments.first().is_some_and(|title| title.starts_with("slurmstepd"))
+    }
+
+    /// MPICH's launcher gives its ranks no name for the run. But on every node their ancestor is a
+    /// proxy, whose command line has the launcher's own address.
+    pub fn hydra_control_port(&self) -> Option<String> {
+        self.arguments.iter().skip_while(|word| *word != "--control-port").nth(1).cloned()
+    }
+}
+
+/// Gives this process for 0, its parent for 1, and so on. None is kept, since a join may have little
+/// memory.
+#[derive(Clone, Copy)]
+pub struct Lineage<'a>(pub &'a dyn Fn(usize) -> Option<Start>);
+
+impl Lineage<'_> {
+    pub const OF_THIS_PROCESS: Self = Self(&ancestor);
+
+    pub fn all(self) -> impl Iterator<Item = Start> {
+        (0..).map_while(self.0)
+    }
+
+    /// Those that let their environment be read.
+    pub fn readable(self) -> impl Iterator<Item = Start> {
+        self.all().filter(|start| !start.environment.is_empty())
+    }
+
+    /// Whether some ancestor was started with an environment that `fits`.
+    pub fn any_environment(self, fits: impl Fn(Lookup) -> bool) -> bool {
+        self.all().skip(1).any(|start| fits(&|name| start.variable(name)))
+    }
+
+    /// That of the nearest proxy.
+    pub fn hydra_control_port(self) -> Option<String> {
+        self.all().skip(1).find_map(|start| start.hydra_control_port())
+    }
+}
+
+fn ancestor(generation: usize) -> Option<Start> {
+    let parent = |pid: &String| {
         let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-        status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()
+        Some(status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().to_owned())
     };
-    std::iter::successors(parent(&std::process::id()), parent).filter_map(move |pid| {
-        let bytes = fs::read(format!("/proc/{pid}/{file}")).ok()?;
-        Some(String::from_utf8_lossy(&bytes).split('\0').map(str::to_owned).collect())
+    let pid = std::iter::successors(Some("self".to_owned()), parent).nth(generation)?;
+    Some(Start {
+        environment: words(&format!("/proc/{pid}/environ")),
+        arguments: words(&format!("/proc/{pid}/cmdline")),
     })
 }
 
-/// Whether some ancestor was started with an environment that `fits`.
-pub fn any_environment(fits: impl Fn(Lookup) -> bool) -> bool {
-    words_of_each("environ").any(|pairs| {
-        fits(&|name| {
-            pairs
-                .iter()
-                .find_map(|pair| Some(pair.strip_prefix(name)?.strip_prefix('=')?.to_owned()))
-        })
-    })
-}
-
-/// MPICH's launcher gives its ranks no name for the run. But on every node their ancestor is a
-/// proxy, whose command line has the launcher's own address.
-pub fn hydra_control_port() -> Option<String> {
-    words_of_each("cmdline")
-        .find_map(|words| words.into_iter().skip_while(|word| word != "--control-port").nth(1))
+/// None, if the file cannot be read.
+fn words(path: &str) -> Vec<String> {
+    let bytes = fs::read(path).unwrap_or_default();
+    String::from_utf8_lossy(&bytes).split_terminator('\0').map(str::to_owned).collect()
 }

@@ -16,6 +16,7 @@ pub struct Launcher {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
     SheafRun,
+    OpenMpi,
     Pmi,
     PmiWithoutNumbers,
     Pmix,
@@ -26,16 +27,18 @@ pub enum Kind {
     Other,
 }
 
-/// The first that is in use is believed. A launcher's variables are inherited by whatever is launched
-/// inside it, so MPI's launchers come before Cray's, and those before the batch systems.
+pub const SHEAF_RUN: Launcher = Launcher {
+    name: "sheaf run",
+    kind: Kind::SheafRun,
+    rank: &["SHEAF_RANK"],
+    size: &["SHEAF_SIZE"],
+    run: &["SHEAF_LAUNCH"],
+};
+
+/// The first that is in use is believed, unless the process's ancestors show another within it. So
+/// they are in their usual order, from the inside: MPI's launchers, Cray's, and the batch systems.
 pub const LAUNCHERS: &[Launcher] = &[
-    Launcher {
-        name: "sheaf run",
-        kind: Kind::SheafRun,
-        rank: &["SHEAF_RANK"],
-        size: &["SHEAF_SIZE"],
-        run: &["SHEAF_LAUNCH"],
-    },
+    SHEAF_RUN,
     // It sets Open MPI's variables too, but numbers its launches anew in each job.
     Launcher {
         name: "jsrun",
@@ -46,7 +49,7 @@ pub const LAUNCHERS: &[Launcher] = &[
     },
     Launcher {
         name: "Open MPI",
-        kind: Kind::Other,
+        kind: Kind::OpenMpi,
         rank: &["OMPI_COMM_WORLD_RANK"],
         size: &["OMPI_COMM_WORLD_SIZE"],
         run: &[
@@ -62,6 +65,7 @@ pub const LAUNCHERS: &[Launcher] = &[
         size: &["PMI_SIZE"],
         run: &[
             "PMI_JOBID",
+            "I_MPI_HYDRA_UUID",
             "SLURM_JOB_ID",
             "SLURM_STEP_ID",
             "PALS_APID",
@@ -122,14 +126,13 @@ pub const LAUNCHERS: &[Launcher] = &[
         size: &[],
         run: &["PBS_JOBID"],
     },
-    // Scripts export these for the tasks of the launchers above, so those come first. Its address is
-    // often the same for all launches on one host, and so is no name.
+    // Scripts export these for the tasks of the launchers above, so those come first.
     Launcher {
         name: "torchrun",
         kind: Kind::Torch,
         rank: &["RANK"],
         size: &["WORLD_SIZE"],
-        run: &[],
+        run: &["TORCHELASTIC_RUN_ID", "MASTER_ADDR", "MASTER_PORT"],
     },
     // It has no variable for the size. Open MPI sets this one in a program that it has not launched.
     Launcher {

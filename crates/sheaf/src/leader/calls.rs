@@ -58,9 +58,11 @@ impl Leader {
                 LeaderAction::AwaitCall => timer = running(self.release_idle_buffers()),
                 LeaderAction::AnnounceCall(call) => timer = running(self.announce_call(call)),
                 LeaderAction::EnterAtParent(call, summary) => {
+                    self.context.note_entry(id(call), summary.as_ref());
                     request = running(self.enter_at_parent(call, summary));
                 }
                 LeaderAction::Decide(call, summary) => {
+                    self.context.note_entry(id(call), summary.as_ref());
                     request = running(self.decide(id(call), summary, coordinator, ledger));
                 }
                 LeaderAction::GiveUp(call, reason) => {
@@ -128,9 +130,10 @@ impl Leader {
         } else {
             let context = self.context.with_ledger(ledger.clone());
             let joined = self.wait_for_all_ranks(id.run).await.map(|nodes| {
-                let (silence, domains) = (self.settings.silence, self.settings.domains);
+                let choices = self.state.read(|state| state.choices).unwrap_or_default();
+                let (silence, domains) = (self.settings.silence, choices.domains);
                 let coordinator = Coordinator::new(context.clone(), nodes, silence, domains);
-                *slot = Some(coordinator.compressing(self.settings.compression));
+                *slot = Some(coordinator.compressing(choices.compression));
                 Report::default()
             });
             context.decide_joining(id, joined).await

@@ -16,7 +16,7 @@ use sheaf_core::memory::NoMemory;
 use sheaf_core::message::aggregator::TaskResult;
 use sheaf_core::message::job::{Describe, List, Listed, PingRanks, Stale};
 use sheaf_core::message::post::{ClearRank, PaintRank, Pass, Relay};
-use sheaf_core::message::rank::{RunStrand, StrandProgress};
+use sheaf_core::message::rank::{RunStrand, StrandBytes, StrandProgress};
 use sheaf_core::message::share::{
     BorrowSlot, Deliver, LentSlot, NotMoved, Pull, ReturnSlot, Share,
 };
@@ -184,8 +184,8 @@ impl LocalNode for Leader {
         self.ask_rank(rank, request).await?
     }
 
-    async fn strand_progress(&self, rank: Rank, id: ObjectId) -> u64 {
-        self.ask_rank(rank, &StrandProgress(id)).await.unwrap_or(0)
+    async fn strand_progress(&self, rank: Rank, id: ObjectId) -> StrandBytes {
+        self.ask_rank(rank, &StrandProgress(id)).await.unwrap_or_default()
     }
 
     async fn wait_for_memory(&self) -> Box<dyn Send + Sync> {

@@ -74,8 +74,11 @@ impl Leader {
 
     pub(super) async fn on_greet(
         self: Arc<Self>,
-        Incoming { request: Greet(rank), link, .. }: Incoming<Greet>,
+        Incoming { request: Greet(rank, choices), link, .. }: Incoming<Greet>,
     ) -> Result<Welcome, SheafError> {
+        if rank == Rank(0) {
+            self.state.update(|state| _ = state.choices.get_or_insert(choices));
+        }
         if !self.state.update(|state| state.adopt_rank(rank, &link)) {
             link.close();
         }
@@ -91,7 +94,9 @@ impl Leader {
         // the root, even to the one that asks. Such a leader must answer without waiting for its
         // run.
         self.state.read(|state| state.arrivals.is_some()).then_some(())?;
-        self.own_run().await.ok().filter(|run| *run == request.run)?;
+        // If the catalog keeps refusing the run, the caller must hear that from the catalog in good time.
+        let own_run = self.context.host.timeout(timeouts::RENDEZVOUS_CHECK, self.own_run()).await?;
+        own_run.ok().filter(|run| *run == request.run)?;
         self.state.update(|state| {
             // The leaders of a later run may find this root's address in the catalog.
             let arrivals = state.arrivals.as_mut().filter(|_| state.protocol.is_joining())?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use sheaf_coordinator::Context;
 use sheaf_core::listing::NodeLists;
-use sheaf_core::message::job::{EdgeId, ListVersion, Node, TakeCensus};
+use sheaf_core::message::job::{EdgeId, JobChoices, ListVersion, Node, TakeCensus};
 use sheaf_core::plan::Census;
 use sheaf_core::strands::Cores;
 use sheaf_core::tree::{Arrivals, Attendance, ChildId, ChildKind, LeaderEvent, LeaderProtocol};
@@ -57,6 +57,8 @@ pub(super) struct LeaderState {
     pub censuses: Vec<Arc<NodeCensus>>,
     /// Who has arrived, if this is the root.
     pub arrivals: Option<Arrivals>,
+    /// Those of rank zero, if this is the root.
+    pub choices: Option<JobChoices>,
     /// Why joining must fail, if this leader has had to turn ranks or nodes away for good.
     pub shut_out: Option<String>,
     /// Whether the listener for ranks has been closed, as it is once joining has ended.

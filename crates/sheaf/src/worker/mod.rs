@@ -15,12 +15,12 @@ use parking_lot::Mutex;
 use sheaf_aggregator::Overlap;
 use sheaf_core::image::{Blob, Entry};
 use sheaf_core::message::aggregator::{AggregatorError, TaskResult};
-use sheaf_core::message::rank::{RunStrand, StrandProgress, StrandWork};
+use sheaf_core::message::rank::{RunStrand, StrandBytes, StrandProgress, StrandWork};
 use sheaf_core::strands::{Room, servers_checksum};
 use sheaf_core::table::Table;
 use sheaf_core::{ByteRange, Cluster, ObjectId};
 use sheaf_net::{ExtraBuffers, Host, Incoming, Router, Service};
-use sheaf_store::{Encoder, SegmentReader, Servers, WriteOptions, open_storage};
+use sheaf_store::{Encoder, Progress, SegmentReader, Servers, WriteOptions, open_storage};
 
 use crate::Format;
 use crate::loan::Lender;
@@ -48,6 +48,7 @@ struct RunningStrand {
     range: ByteRange,
     room: Room,
     moved: AtomicU64,
+    stored: Arc<AtomicU64>,
     _buffers: ExtraBuffers,
 }
 
@@ -113,6 +114,7 @@ impl Worker {
             range,
             room,
             moved: AtomicU64::new(0),
+            stored: Arc::default(),
             _buffers: ExtraBuffers::of(room.bytes() + room.bytes() / cluster.width() * 2),
             cluster,
         });
@@ -121,6 +123,7 @@ impl Worker {
         let done = match work {
             StrandWork::Save { parity, shared_domains, may_narrow, restarting, compression } => {
                 let format = Format::Segments;
+                let stored = strand.stored.clone();
                 let options = WriteOptions {
                     dir,
                     format,
@@ -130,6 +133,7 @@ impl Worker {
                     may_narrow,
                     restarting,
                     may_abandon: true,
+                    progress: Progress::to(move |bytes| _ = stored.fetch_add(bytes, Relaxed)),
                 };
                 strand.save(&*storage, options, self.encoder.with(compression)).await
             }
@@ -148,8 +152,9 @@ impl Worker {
         self.host.latest_cluster().await.unwrap_or_else(|| self.cluster.clone())
     }
 
-    async fn on_progress(self: Arc<Self>, asked: Incoming<StrandProgress>) -> u64 {
+    async fn on_progress(self: Arc<Self>, asked: Incoming<StrandProgress>) -> StrandBytes {
         let strand = self.strands.lock().get(&asked.request.0).and_then(Weak::upgrade);
-        strand.map_or(0, |strand| strand.moved.load(Relaxed))
+        let Some(strand) = strand else { return StrandBytes::default() };
+        StrandBytes { moved: strand.moved.load(Relaxed), stored: strand.stored.load(Relaxed) }
     }
 }

@@ -53,7 +53,9 @@ impl RunningStrand {
         let first = parking_lot::Mutex::new(Some(first));
         let new_writer = |number| {
             let object = ObjectId { serial: self.id.serial + number, ..self.id };
-            first.lock().take().unwrap_or_else(|| storage.writer(object, options.clone()))
+            let writer =
+                first.lock().take().unwrap_or_else(|| storage.writer(object, options.clone()));
+            std::future::ready(Ok(writer)).boxed()
         };
         let saving = Saving {
             host: &self.host,

@@ -73,6 +73,18 @@ pub fn encode_in_place(
     Ok(Some(Shrunk { blocks, length }))
 }
 
+/// The stored bytes of `encoded`, made again from its `plain` ones. Gives `None` if they come out otherwise.
+pub fn encode_again(encoded: &Encoded, plain: &[u8], stripe: u64) -> Option<Bytes> {
+    // An entry does not say what its writer aimed for.
+    [Aim::Size, Aim::Speed].into_iter().find_map(|aim| {
+        let mut window = Buffer::new(plain.len()).ok()?;
+        window.copy_from_slice(plain);
+        let Shrunk { blocks, length } = encode_in_place(&mut window, stripe, aim).ok()??;
+        let is_same = blocks == encoded.blocks && length as u64 == encoded.stored.length();
+        is_same.then(|| window.freeze().slice(..length))
+    })
+}
+
 /// As [`SegmentReader::read_entry`], for an entry that is `encoded`. `reader` is asked only for stored bytes.
 pub async fn read_encoded(
     reader: &dyn SegmentReader,

@@ -22,7 +22,7 @@ use sheaf_core::image::{Blob, Entry, Segment};
 use sheaf_net::Host;
 
 use self::blocks::{Shrunk, block_length, encode_in_place};
-pub(crate) use self::blocks::{encoded_footprint, read_encoded};
+pub(crate) use self::blocks::{encode_again, encoded_footprint, read_encoded};
 use self::pacing::{Advice, LOOK_EVERY, Pacing};
 use self::planes::{Aim, Compressor};
 use crate::{SegmentWriter, Window};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
-use serde_json::{Map, Value as Json};
+use serde_json::value::RawValue;
 use sheaf_core::arrays::{Array, Attributes, Contents, Metadata, Order, Value};
 
 use super::arrays::{BYTE_ORDER, Layout, VERSION};
@@ -11,13 +11,16 @@ use super::arrays::{BYTE_ORDER, Layout, VERSION};
 /// The array and the name of each attribute that is a text, although it names a number.
 type Texts = BTreeSet<(Option<String>, String)>;
 
+/// Each value as it was written, since the parser would round an integer that is too large.
+type ListedAttributes = BTreeMap<String, Box<RawValue>>;
+
 #[derive(Deserialize)]
 struct List {
     version: u32,
     byte_order: String,
     arrays: BTreeMap<String, Layout>,
     metadata: BTreeMap<String, ListedMetadata>,
-    attributes: Map<String, Json>,
+    attributes: ListedAttributes,
     #[serde(default)]
     texts: Texts,
 }
@@ -25,7 +28,18 @@ struct List {
 #[derive(Deserialize)]
 struct ListedMetadata {
     dimensions: Vec<String>,
-    attributes: Map<String, Json>,
+    attributes: ListedAttributes,
+}
+
+/// The `text` of a list without what an editor may have added: a byte order mark, and carriage returns.
+/// JSON has none of those within a string.
+pub fn unedited_array_list(mut text: Vec<u8>) -> Vec<u8> {
+    const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+    if text.starts_with(BYTE_ORDER_MARK) {
+        text.drain(..BYTE_ORDER_MARK.len());
+    }
+    text.retain(|byte| *byte != b'\r');
+    text
 }
 
 /// The arrays, dimension names and attributes in the `text` of a list, or what is wrong with it.
@@ -48,11 +62,11 @@ pub fn read_array_list(text: &[u8]) -> Result<Contents, String> {
     }
 
     let mut metadata = Metadata::default();
-    metadata.attributes = attributes_in(list.attributes, None, &list.texts).ok_or(MALFORMED)?;
+    metadata.attributes = attributes_in(list.attributes, None, &list.texts)?;
     for (name, ListedMetadata { dimensions, attributes }) in list.metadata {
         let array = metadata.array_mut(&name);
         array.dimensions = dimensions;
-        array.attributes = attributes_in(attributes, Some(&name), &list.texts).ok_or(MALFORMED)?;
+        array.attributes = attributes_in(attributes, Some(&name), &list.texts)?;
     }
     contents.with_metadata(metadata)
 }
@@ -82,31 +96,50 @@ fn array_of((name, layout): (&String, &Layout)) -> Array {
 }
 
 fn attributes_in(
-    listed: Map<String, Json>,
+    listed: ListedAttributes,
     array: Option<&str>,
     texts: &Texts,
-) -> Option<Attributes> {
+) -> Result<Attributes, String> {
     let mut attributes = Attributes::default();
-    for (name, value) in listed {
-        let is_text = |text| {
+    for (name, written) in listed {
+        let is_text = |text: &str| {
             number_named(text).is_none() || texts.contains(&(array.map(String::from), name.clone()))
         };
-        let value = match &value {
-            Json::String(text) if is_text(text) => Value::Text(text.clone()),
-            Json::Array(numbers) => numbers_in(numbers)?,
-            number => numbers_in(std::slice::from_ref(number))?,
+        let value = match parsed::<String>(&written) {
+            Some(text) if is_text(&text) => Some(Value::Text(text)),
+            _ => numbers_in(&parsed(&written).unwrap_or_else(|| vec![&*written])),
+        };
+        let Some(value) = value else {
+            return Err(format!(
+                "its attribute {name:?} must be a text, integers below 2^63, or numbers that a \
+                 float64 holds exactly"
+            ));
         };
         attributes.set(&name, value);
     }
-    Some(attributes)
+    Ok(attributes)
+}
+
+fn parsed<'a, T: Deserialize<'a>>(written: &'a RawValue) -> Option<T> {
+    serde_json::from_str(written.get()).ok()
 }
 
 /// A real is written with a point or an exponent even if it is whole, so it is never an integer here.
-fn numbers_in(numbers: &[Json]) -> Option<Value> {
-    let integers: Option<_> = numbers.iter().map(Json::as_i64).collect();
-    let real = |number: &Json| number.as_f64().or_else(|| number_named(number.as_str()?));
-    let reals = || numbers.iter().map(real).collect::<Option<_>>().map(Value::Reals);
-    integers.map(Value::Integers).or_else(reals)
+fn numbers_in(numbers: &[&RawValue]) -> Option<Value> {
+    let integers: Option<_> = numbers.iter().map(|number| number.get().parse().ok()).collect();
+    let reals = || numbers.iter().map(|number| real_in(number)).collect::<Option<_>>();
+    integers.map(Value::Integers).or_else(|| reals().map(Value::Reals))
+}
+
+fn real_in(written: &RawValue) -> Option<f64> {
+    if let Some(name) = parsed::<String>(written) {
+        return number_named(&name);
+    }
+    let real: f64 = parsed(written)?;
+    let is_integer = !written.get().contains(['.', 'e', 'E']);
+    // Tools such as jq write a large real as its shortest digits, followed by zeros.
+    let is_same = [format!("{real:.0}"), real.to_string()].iter().any(|it| it == written.get());
+    (!is_integer || is_same).then_some(real)
 }
 
 #[cfg(test)]
@@ -152,7 +185,7 @@ mod tests {
     #[test]
     fn a_short_list_has_the_text_that_it_always_had() {
         let text = write_array_list(&sample());
-        let tree: Json = serde_json::from_slice(&text).unwrap();
+        let tree: serde_json::Value = serde_json::from_slice(&text).unwrap();
         assert!(text == format!("{tree:#}\n").as_bytes());
     }
 
@@ -168,5 +201,19 @@ mod tests {
             assert!(read_array_list(text.replace(right, wrong).as_bytes()).is_err(), "{wrong}");
         }
         assert!(read_array_list(b"[]").is_err() && read_array_list(b"").is_err());
+    }
+
+    #[test]
+    fn an_integer_is_kept_or_refused_and_never_rounded() {
+        let text = String::from_utf8(write_array_list(&Contents::default())).unwrap();
+        let read = |value: &str| {
+            let attributes = format!("\"attributes\": {{\"seeds\": {value}}}");
+            read_array_list(text.replace("\"attributes\": {}", &attributes).as_bytes())
+        };
+        for inexact in ["9223372036854788153", "[ 9007199254740993, 0.5 ]", "36893488147419103233"]
+        {
+            assert!(read(inexact).unwrap_err().contains("seeds"), "{inexact}");
+        }
+        assert_eq!(read("[ 1 , 0.5 ]").unwrap(), read("[1.0, 0.5]").unwrap());
     }
 }

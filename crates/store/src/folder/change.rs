@@ -9,7 +9,7 @@
 //!
 //! | the holder | by renaming | which cannot happen once |
 //! | --- | --- | --- |
-//! | commits | its prepared directory | that has been [aborted](Change::abort) |
+//! | commits | its prepared directory | that has been [aborted](Change::abort), or [put aside](super::aside) |
 //! | removes a checkpoint | into its directory in the turn | that has been removed |
 //! | replaces a flat file | out of its directory in the turn | that has been emptied |
 //!
@@ -22,10 +22,13 @@
 //! ends the turn of another store's commit leaves the record of that success in `.work`.
 
 use std::io::{self, ErrorKind};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use futures::future::try_join;
 use parking_lot::Mutex;
+use sheaf_core::codec::decode;
 use sheaf_core::folder::{Format, Found, Stamp, Ticket, run_dir, work_dir};
 use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
 use sheaf_net::{Backoff, InjectedBug, Step};
@@ -38,8 +41,8 @@ use super::work::Work;
 use super::{Checkpoints, Folder};
 
 /// In a file's directory of work, what the names of prepared directories and of trash start with.
-const PREPARED: &str = "save-";
-const TRASH: &str = "trash-";
+pub(super) const PREPARED: &str = "save-";
+pub(super) const TRASH: &str = "trash-";
 const TURN: &str = "turn";
 /// What the name of a success starts with that waits there for its own store to record it.
 const WON: &str = "won-";
@@ -60,17 +63,21 @@ pub struct Change {
     work: String,
     /// Whether `FILE.sheaf` was missing when this process began it.
     has_made_home: bool,
+    /// How long it waits for one holder of the turn.
+    pub(super) patience: Duration,
     /// What it has staged for a flat file, if this process has begun it.
     pub(super) staged: Arc<OnceLock<Staged>>,
+    /// Whether this process has given the flat file's name to its image.
+    pub(super) has_placed_image: Arc<AtomicBool>,
     /// The flat file as it was when this change last found that it may replace it.
     pub(super) vetted: Arc<Mutex<Option<Stamp>>>,
     /// The images that this change has read, and found to have all the bytes of their checkpoints.
     pub(super) compared: Arc<Mutex<Vec<Stamp>>>,
 }
 
-/// The changes that are being prepared, given the `names` in a file's directory of work.
+/// The changes that are being prepared or were put aside, given the `names` in a file's directory of work.
 pub fn prepared_tickets(names: &[String]) -> impl Iterator<Item = Ticket> {
-    names.iter().filter_map(|name| Ticket::parse(name.strip_prefix(PREPARED)?))
+    names.iter().filter_map(|name| Ticket::parse(name.strip_prefix(PREPARED)?.split('@').next()?))
 }
 
 /// The change whose success has this `name` in a file's directory of work.
@@ -87,7 +94,9 @@ impl Folder {
             ticket,
             work: work_dir(file),
             has_made_home: false,
+            patience: timeouts::FOLDER_TURN,
             staged: Arc::default(),
+            has_placed_image: Arc::default(),
             vetted: Arc::default(),
             compared: Arc::default(),
         })
@@ -204,14 +213,16 @@ impl Folder {
         Err(self.write_error("remove", &dir, &ErrorKind::DirectoryNotEmpty.into()))
     }
 
-    fn new_trash(&self, work: &str) -> String {
+    pub(super) fn new_trash(&self, work: &str) -> String {
         format!("{work}/{TRASH}{:016x}", self.host.random())
     }
 
     /// Aborts a change. Its own run still finds its outcome.
     pub(super) async fn abort_in(&self, work: &str, ticket: Ticket) -> Result<(), SheafError> {
-        let trash = format!("{work}/{TRASH}{ticket}@{:016x}", self.host.random());
-        self.rename_once(&format!("{work}/{PREPARED}{ticket}"), &trash).await
+        let trash = || format!("{work}/{TRASH}{ticket}@{:016x}", self.host.random());
+        self.rename_once(&format!("{work}/{PREPARED}{ticket}"), &trash()).await?;
+        let Some(aside) = self.aside_in(work, ticket).await? else { return Ok(()) };
+        self.rename_once(&aside, &trash()).await
     }
 
     /// Says why a change is about to be aborted, where another may be the first to record the failure
@@ -296,6 +307,13 @@ impl Change {
         &self.work
     }
 
+    /// The same change under another ticket, with nothing staged.
+    pub(super) fn with_new_ticket(&self) -> Self {
+        let random = self.folder.host.random();
+        let ticket = Ticket::of_change(&self.checkpoints.file, self.ticket.attempt, random);
+        Self { ticket, staged: Arc::default(), ..self.clone() }
+    }
+
     /// The directory in which it is prepared.
     pub(super) fn dir(&self) -> String {
         format!("{}/{PREPARED}{}", self.work, self.ticket)
@@ -311,7 +329,7 @@ impl Change {
         format!("{}/{TURN}/{}", self.work, self.ticket)
     }
 
-    async fn fill_dir(&self) -> io::Result<()> {
+    pub(super) async fn fill_dir(&self) -> io::Result<()> {
         let (files, inner) = (&self.folder.files, self.dir_before_turn());
         files.ensure_dir(&format!("{}/{TURN}", self.dir())).await?;
         files.ensure_dir(&inner).await?;
@@ -380,9 +398,9 @@ impl Change {
             });
             let holder = folder.change(&self.checkpoints.file, ticket)?;
             let is_decided = !folder.exists(&holder.dir()).await?;
-            if is_decided || now >= since + timeouts::FOLDER_TURN {
+            if is_decided || now >= since + self.patience {
                 is_wanted().await?;
-                holder.overtake().await?;
+                holder.put_aside().await?;
             } else {
                 backoff.wait(&folder.host).await;
             }
@@ -474,6 +492,9 @@ impl Change {
             if outline.manifest.attempt != self.ticket.attempt {
                 return Ok(None);
             }
+            if let Some(success) = self.claim_unless_stuck().await {
+                return Ok(Some((success, Format::Segments)));
+            }
             newest = self.checkpoints.newest().await?;
         }
         let Some(newest) = newest else { return Ok(None) };
@@ -487,6 +508,13 @@ impl Change {
         let is_newest = |claim: &Verdict| matches!(claim, Verdict::Decided(Ok(report)) if report.checkpoint == newest.number);
         // Publishing renames only what is staged, so it does no harm to a file that is not flat.
         Ok(claim.filter(is_newest).map(|success| (success, Format::Flat)))
+    }
+
+    /// What [`Self::claim_next`] has left, if that can be read now. It stands in for a late description.
+    async fn claim_unless_stuck(&self) -> Option<Verdict> {
+        let path = format!("{}/{SUCCESS}", self.dir_in_turn());
+        let claim = decode(&self.folder.read_hint(path).await.ok()??).ok();
+        claim.filter(|claim| matches!(claim, Verdict::Decided(Ok(_))))
     }
 
     /// As [`Self::settle`], for a `failure` that is no rival's doing.
@@ -521,7 +549,7 @@ impl Change {
     }
 
     /// Makes sure that it has either committed for good, or never will. Gives its success, if any.
-    async fn abort_or_complete(&self) -> Result<Option<Verdict>, SheafError> {
+    pub(super) async fn abort_or_complete(&self) -> Result<Option<Verdict>, SheafError> {
         // Only after the abort does the absence of its checkpoint mean that there will be none.
         self.abort().await?;
         let Some((success, format)) = self.committed().await? else {

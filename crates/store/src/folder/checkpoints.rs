@@ -1,12 +1,12 @@
 //! Finding a file's checkpoints. Nothing here writes to the folder.
 
+use std::num::NonZero;
 use std::time::Duration;
 
-use futures::future::try_join;
 use sheaf_core::folder::{
-    CHECKPOINTS_SUFFIX, Condition, DESCRIPTION, Description, DirMark, FROM_DIR, FilePolicy,
-    FolderOptions, Format, Found, Outline, error_for_absent, file_path, flat_image, object_path,
-    parse_checkpoint, parse_keep_note, parse_object, record_of, work_dir,
+    CHECKPOINTS_SUFFIX, Condition, DESCRIPTION, Description, FROM_DIR, FilePolicy, FolderOptions,
+    Format, Found, Outline, error_for_absent, file_path, flat_image, object_path, parse_checkpoint,
+    parse_keep_note, parse_object, record_of, work_dir,
 };
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{AttemptId, Checkpoint, FileName, ObjectId, SheafError, Status, timeouts};
@@ -16,7 +16,7 @@ use sheaf_fs::{parent_dir, within_from};
 use super::Folder;
 use super::afresh::{may_be_stale, unless_absent};
 use super::objects::{AT_ONCE, for_all};
-use super::ownership::unless_unreadable;
+use super::stuck::Late;
 
 /// The directory `FILE.sheaf`, which need not exist.
 #[derive(Clone)]
@@ -40,6 +40,11 @@ pub(super) fn numbers_in(names: &[String]) -> Vec<Checkpoint> {
     let mut numbers = Vec::from_iter(names.iter().filter_map(|name| parse_checkpoint(name)));
     numbers.sort_unstable();
     numbers
+}
+
+/// The most checkpoints that a note among the `names` in `FILE.sheaf` asks to keep.
+pub(super) fn keep_noted_in(names: &[String]) -> Option<NonZero<u32>> {
+    names.iter().filter_map(|name| parse_keep_note(name)).max()
 }
 
 /// Whether `error`, met in a checkpoint's directory, is due to what that directory holds.
@@ -201,65 +206,36 @@ impl Checkpoints {
         self.newest_by(|number| self.get(number)).await
     }
 
-    /// As [`Self::newest`], for a save that inherits nothing. It takes an outline if the description is stuck.
-    pub async fn newest_or_outline(&self) -> Result<Option<Found>, SheafError> {
-        let get = async |number| {
-            if let Some(found) = self.get_unless_stuck(number, timeouts::FOLDER_LATE_CALL).await {
-                return found;
-            }
-            match self.outline(number).await? {
-                Some(outline) => Ok(Some(Found::outlined(number, outline))),
-                None => self.get(number).await,
-            }
-        };
-        self.newest_by(&get).await
-    }
-
     /// As [`Self::get`], unless the description is silent for as long as `patience`.
     pub(super) async fn get_unless_stuck(
         &self,
         number: Checkpoint,
         patience: Duration,
-    ) -> Option<Result<Option<Found>, SheafError>> {
+    ) -> Result<Result<Option<Found>, SheafError>, Late> {
         let path = format!("{}/{DESCRIPTION}", self.dir_of(number));
         let own = self.clone();
-        self.folder.unless_stuck(path, patience, async move { own.get(number).await }).await
-    }
-
-    /// The outline of checkpoint `number`, if this process remembers it or its directory is marked with it.
-    async fn outline(&self, number: Checkpoint) -> Result<Option<Outline>, SheafError> {
-        let dir = self.dir_of(number);
-        let remembered = self.folder.stuck.outlines.lock().get(&self.dir).cloned();
-        let marked = unless_unreadable(self.mark_of(number).await)?.outline;
-        for outline in marked.into_iter().chain(remembered) {
-            // No other checkpoint has this file. Another may have the number by now, or the directory.
-            if self.folder.exists(&object_path(&dir, outline.manifest)).await? {
-                return Ok(Some(outline));
+        let look = async move {
+            let found = own.get(number).await;
+            // An answer that comes too late for this look still serves the next.
+            if let Ok(Some(Found { description: Ok(description), .. })) = &found {
+                own.remember(description);
             }
-        }
-        Ok(None)
+            found
+        };
+        self.folder.unless_stuck(path, patience, look).await
     }
 
-    /// Remembers the outline of the checkpoint that has this `description`, and is the newest.
-    pub(super) fn remember(&self, description: &Description) {
-        let entry = Outline::of(description).map(|outline| (self.dir.clone(), outline));
-        self.folder.stuck.outlines.lock().extend(entry);
-    }
-
-    pub(super) async fn mark_of(&self, number: Checkpoint) -> Result<DirMark, SheafError> {
-        let dir = self.dir_of(number);
-        let mark = self.folder.files.dir_mark(&dir).await;
-        Ok(DirMark::decode(&mark.map_err(self.folder.cannot("look at", &dir))?, number))
-    }
-
-    async fn newest_by<F: Future<Output = Result<Option<Found>, SheafError>>>(
+    pub(super) async fn newest_by<F: Future<Output = Result<Option<Found>, SheafError>>>(
         &self,
         get: impl Fn(Checkpoint) -> F,
     ) -> Result<Option<Found>, SheafError> {
         // One that has gone since the listing has expired under a newer one, or has been removed.
         // Each further round therefore needs another process to have got on.
         let mut gone = None;
-        while let Some(&number) = self.numbers().await?.last() {
+        loop {
+            let numbers = self.numbers().await?;
+            self.remember_only(&numbers);
+            let Some(&number) = numbers.last() else { return Ok(None) };
             if let Some(found) = get(number).await? {
                 if let Ok(description) = &found.description {
                     self.remember(description);
@@ -273,7 +249,6 @@ impl Checkpoints {
                 );
             }
         }
-        Ok(None)
     }
 
     /// As [`Self::get`], but a directory that this user may not read is reported as a damaged one is,
@@ -347,19 +322,21 @@ impl Checkpoints {
         if policy.is_none() && !numbers.is_empty() && self.is_flat().await? {
             policy = Some(options.new_policy(Format::Flat));
         }
-        let noted = names.iter().filter_map(|name| parse_keep_note(name));
-        Ok(policy.map(|policy| FilePolicy { keep: noted.fold(policy.keep, Ord::max), ..policy }))
+        // A note holds even if no description has answered.
+        let noted = keep_noted_in(&names).filter(|_| !numbers.is_empty());
+        let noted = noted.map(|keep| FilePolicy { format: Format::Segments, keep });
+        Ok(noted.map(|noted| noted.after(policy)).or(policy))
     }
 
     /// The policy under which checkpoint `number` was saved, unless that cannot be learned.
     async fn policy_of(&self, number: Checkpoint) -> Result<Option<FilePolicy>, SheafError> {
         let found = match self.get_unless_stuck(number, timeouts::FOLDER_LATE_CALL).await {
-            Some(found) => found?,
-            // It could only ask to keep more, and an expiry looks out for that itself.
-            None if self.folder.images_in(&self.dir_of(number)).await?.is_empty() => {
+            Ok(found) => found?,
+            // It could only ask to keep more, and nothing expires until that is known.
+            Err(Late) if self.folder.images_in(&self.dir_of(number)).await?.is_empty() => {
                 return Ok(self.outline(number).await?.as_ref().map(Outline::policy));
             }
-            None => self.get(number).await?,
+            Err(Late) => self.get(number).await?,
         };
         Ok(found.as_ref().and_then(Found::policy))
     }
@@ -390,7 +367,12 @@ impl Checkpoints {
                 checked.map(|()| checkpoint)
             };
             match whole.await {
-                Ok(checkpoint) => return self.make_durable().await.map(|()| checkpoint),
+                Ok(checkpoint) => {
+                    return self
+                        .make_durable_for(Some(checkpoint.number))
+                        .await
+                        .map(|()| checkpoint);
+                }
                 Err(error) => match self.explain(found.identity(), &error).await? {
                     // It has only just expired, so there is a newer one.
                     error if error.status == Status::Expired && number.is_none() => {}
@@ -448,17 +430,6 @@ impl Checkpoints {
             .because(format!("checkpoint {number} of {file} was removed while it was read"))
     }
 
-    /// Whoever committed a checkpoint may not have synced its name yet, and nobody may read what a
-    /// power cut could still take back.
-    pub async fn make_durable(&self) -> Result<(), SheafError> {
-        match try_join(self.folder.sync_without_reserve(&self.dir), self.sync_old_names()).await {
-            // A mount that is read-only may refuse the sync, and so does Lustre to a user who may make no
-            // more files. Such a user must still be able to restart.
-            Err(error) if matches!(error.status, Status::Denied | Status::NoSpace) => Ok(()),
-            synced => synced.map(drop),
-        }
-    }
-
     /// Syncs the directory that commits rename out of. If a rename is not one transaction, a power cut
     /// could otherwise leave a checkpoint with both names, and `fsck` may keep the old one.
     pub(super) async fn sync_old_names(&self) -> Result<(), SheafError> {
@@ -494,11 +465,8 @@ impl Checkpoints {
         &self,
         description: &Description,
     ) -> Result<Condition, SheafError> {
-        match self
-            .folder
-            .check_lengths(&description.checkpoint.root.dir, &description.objects)
-            .await
-        {
+        let dir = self.dir_of(description.checkpoint.number);
+        match self.folder.check_lengths(&dir, &description.objects).await {
             Ok(()) => Ok(Condition::Whole(description.checkpoint.first_number())),
             Err(error) if is_damage(&error) => Ok(Condition::Incomplete),
             Err(error) => Err(error),

@@ -16,6 +16,7 @@
 //! Only local file systems can exchange two names. On the others a file is replaced by a plain rename.
 
 use std::io::{self, ErrorKind};
+use std::sync::atomic::Ordering::Relaxed;
 
 use sheaf_core::folder::Stamp;
 use sheaf_core::{FileName, SheafError};
@@ -110,6 +111,8 @@ impl Change {
     /// nothing, if the file there is not Sheaf's own. Otherwise it is no longer staged, whoever has seen to that.
     pub(super) async fn put_image_in_place(&self, staged: &str) -> Result<bool, SheafError> {
         let folder = &self.folder;
+        // If this fails, the worst is that the old file is kept as if it were a person's.
+        folder.files.settle_identity(self.target()).await.ok();
         let mut may_displace = true;
         let mut is_last_try = false;
         loop {
@@ -127,6 +130,7 @@ impl Change {
                     folder.files.rename(staged, self.target()).await
                 }
             };
+            self.has_placed_image.fetch_or(taken.is_ok(), Relaxed);
             match taken {
                 Ok(()) if may_displace => break,
                 Ok(()) => return Ok(true),
@@ -163,6 +167,8 @@ impl Change {
     /// Takes the flat file away, if it is Sheaf's own and this change still has the turn.
     pub(super) async fn take_image_away(&self) -> Result<(), SheafError> {
         let (folder, dir) = (&self.folder, self.dir_in_turn());
+        // If this fails, the worst is that the old file is kept as if it were a person's.
+        folder.files.settle_identity(self.target()).await.ok();
         let mut is_last_try = false;
         while let Some(Some(old)) = self.own_target().await? {
             let name = folder.displaced_name(OPEN, &old.version());

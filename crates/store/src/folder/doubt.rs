@@ -7,7 +7,9 @@
 //! | a file of it is missing or cut short | the lengths |
 //! | a file of it is on a stuck storage target | its silence |
 //! | its flat image may have been edited | the time of the last write, which is no longer that in its mark |
-//! | a job or `sheaf verify` has met rot in it | the empty file `.sheaf/damaged/HASH@NUMBER@ATTEMPT` |
+//! | a job or `sheaf verify` has met rot in it | a note in its directory |
+//!
+//! Whoever may not write there leaves his note in `.sheaf/damaged`.
 //!
 //! No read depends on any of this. If a doubt is wrong, an older checkpoint is kept for longer.
 //!
@@ -17,7 +19,7 @@
 use std::time::Duration;
 
 use sheaf_core::folder::{Condition, DAMAGED_DIR, Description, Format, Found, OWN_DIR, Stamp};
-use sheaf_core::folder::{damage_note, parse_damage_note};
+use sheaf_core::folder::{damage_note, parse_damage_note, rot_note};
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{AttemptId, Checkpoint, SheafError, Status};
 
@@ -91,10 +93,19 @@ impl Checkpoints {
             let Some(Found { description: Ok(description), .. }) = self.get(number).await? else {
                 return Ok(());
             };
-            let path = damage_note(&self.file, number, description.checkpoint.attempt);
+            let attempt = description.checkpoint.attempt;
             if !is_damaged(description).await {
                 return Ok(());
             }
+            // There it is copied and removed with the checkpoint, and outlasts `.sheaf`.
+            let dir = self.dir_of(number);
+            let note = rot_note(&dir, attempt);
+            // People tidy empty files away. But an empty one is better than none, on a full disk.
+            let has_text = self.folder.write_token(&note, b"\n".to_vec()).await.is_ok();
+            if has_text || self.folder.write_note(&note).await.is_ok() {
+                return self.folder.sync_without_reserve(&dir).await;
+            }
+            let path = damage_note(&self.file, number, attempt);
             let write = || self.folder.write_note(&path);
             let written = self.folder.write_first(DAMAGED_DIR, write).await;
             written.map_err(self.folder.cannot("write", &path))
@@ -104,7 +115,7 @@ impl Checkpoints {
         for_all(self.numbers().await?, try_each).await?.into_iter().collect()
     }
 
-    /// What [`Self::note_rot`] has noted. Some of them may have gone since.
+    /// What [`Self::note_rot`] has noted in `.sheaf`. Some of them may have gone since.
     pub(super) async fn rotten(&self) -> Result<Vec<(Checkpoint, AttemptId)>, SheafError> {
         let names = match self.folder.list(DAMAGED_DIR).await {
             // What another user has closed or planted would stop all expiry for good.
@@ -137,13 +148,16 @@ impl Change {
     ) -> Result<Condition, SheafError> {
         let kept = &description.checkpoint;
         // Its number may have been used again since a note was left.
-        if rotten.contains(&(kept.number, kept.attempt)) || self.may_be_edited(description).await? {
+        let is_rotten = rotten.contains(&(kept.number, kept.attempt))
+            || self.folder.exists(&rot_note(&kept.root.dir, kept.attempt)).await?;
+        if is_rotten || self.may_be_edited(description).await? {
             return Ok(Condition::Incomplete);
         }
         let checkpoints = self.checkpoints.clone();
         let owned = description.clone();
         let look = async move { checkpoints.condition_of(&owned).await };
         let condition = self.folder.unless_stuck(kept.root.dir.clone(), patience, look).await;
+        // Not counting it can only keep an older one for longer.
         condition.unwrap_or(Ok(Condition::Incomplete))
     }
 

@@ -1,17 +1,17 @@
-//! Keeping a [draft](sheaf_core::draft) in a directory of its own.
+//! Keeping a [draft](sheaf_core::draft) in [a directory of its own](super::draft_place).
 //!
-//! | in `.sheaf/drafts/` | |
+//! | in that directory | |
 //! | --- | --- |
-//! | `DRAFT/TICKET/OBJECT` | what its opens have written, and links to what it has inherited |
-//! | `DRAFT/TICKET/records/N` | its record, after N changes |
-//! | `DRAFT/TICKET/records/begun-HASH` | which file it is a draft of |
-//! | `DRAFT/TICKET/records/saving-ATTEMPT@DATE` | that a collective save to it has begun. It is only a hint |
-//! | `DRAFT/TICKET/records/copying-N` | who copies it into the flat image that follows checkpoint N. So is this |
-//! | `reader-DRAFT-RUN` | that a reader of the job waits for the draft to begin. It counts while `RUN` lasts |
-//! | `new-TICKET/`, `trash-NONCE/` | a directory before it has the draft's name, and afterwards |
+//! | `OBJECT` | what its opens have written, and links to what it has inherited |
+//! | `records/N` | its record, after N changes |
+//! | `records/begun-HASH` | which file it is a draft of |
+//! | `records/made-home` | that `FILE.sheaf` was made for it |
+//! | `records/saving-ATTEMPT@DATE` | that a collective save to it has begun. It is only a hint |
+//! | `records/copying-N` | who copies it into the flat image that follows checkpoint N. So is this |
 //!
-//! - A directory takes the name `DRAFT` by a rename, which the file system allows only while that is
-//!   missing or empty. So a name has one directory at a time, and each has a path of its own.
+//! `.sheaf/drafts/reader-DRAFT-RUN` says that a reader of the job waits for the draft to begin. It counts
+//! while `RUN` lasts.
+//!
 //! - A record is synced and then linked to the next number, and only the first link wins. No record is
 //!   removed before the draft has ended, or a process that had paused could use its number again.
 //! - A draft begins with its first record, which anybody may add, and ends with one that is empty.
@@ -22,7 +22,6 @@ use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use sheaf_core::digest::Digest;
 use sheaf_core::draft::DraftOrigin;
 use sheaf_core::folder::{DRAFTS_DIR, RUNS_DIR, Ticket, parse_run, run_dir};
 use sheaf_core::image::Root;
@@ -31,34 +30,28 @@ use sheaf_core::{
     AttemptId, Checkpoint, FileName, ObjectId, Report, RunId, SheafError, Status, timeouts,
 };
 use sheaf_format::folder::{from_file, to_file};
-use sheaf_fs::parent_dir;
 use sheaf_net::Backoff;
 
 use super::Folder;
 use super::afresh::unless_absent;
 
-const NEW: &str = "new-";
 const READER: &str = "reader-";
-const TRASH: &str = "trash-";
 pub(super) const RECORDS: &str = "records";
-const MARKER: &str = "begun-";
 const SAVING: &str = "saving-";
 const COPYING: &str = "copying-";
 
 /// The directory of a draft, with its record as that was when it was read.
 #[derive(Clone)]
 pub struct StoredDraft {
-    folder: Folder,
-    dir: String,
-    ticket: Ticket,
+    pub(super) folder: Folder,
+    pub(super) dir: String,
+    pub(super) ticket: Ticket,
+    /// The path of its pointer, unless it is a copy of the draft that has that.
+    pub(super) pointer: Option<String>,
     /// The number of the record, or zero if the draft has yet to begin.
     pub(super) number: u64,
     /// It is empty if the draft has yet to begin, or has ended.
     pub record: File,
-}
-
-fn home_of(draft: RunId) -> String {
-    format!("{DRAFTS_DIR}/{:016x}", draft.0)
 }
 
 fn reader_path(draft: RunId, reader: RunId) -> String {
@@ -66,36 +59,17 @@ fn reader_path(draft: RunId, reader: RunId) -> String {
 }
 
 /// The draft and the run that a reader's note names.
-fn parse_reader(name: &str) -> Option<(RunId, RunId)> {
+pub(super) fn parse_reader(name: &str) -> Option<(RunId, RunId)> {
     let (draft, reader) = name.strip_prefix(READER)?.split_once('-')?;
     parse_run(draft).zip(parse_run(reader))
 }
 
-fn marker_of(file: &FileName) -> String {
-    format!("{MARKER}{}", Digest::of_bytes(file.as_str().as_bytes()))
-}
-
 impl Folder {
-    /// The draft of this name, unless there is none or it has ended.
-    pub async fn draft(&self, draft: RunId) -> Result<Option<StoredDraft>, SheafError> {
-        let home = home_of(draft);
-        let names = self.list_unless_gone(&home).await?.unwrap_or_default();
-        let Some(ticket) = names.iter().find_map(|name| Ticket::parse(name)) else {
-            return Ok(None);
-        };
-        let dir = format!("{home}/{ticket}");
-        let unread =
-            StoredDraft { folder: self.clone(), dir, ticket, number: 0, record: File::default() };
-        let found = unread.read_again().await?;
-        if found.is_none() {
-            // Whoever ended it may have died before it freed the name.
-            unread.move_to_trash().await?;
-        }
-        Ok(found)
-    }
-
     /// The names in a draft's directory, or nothing if that has gone.
-    async fn list_unless_gone(&self, dir: &str) -> Result<Option<Vec<String>>, SheafError> {
+    pub(super) async fn list_unless_gone(
+        &self,
+        dir: &str,
+    ) -> Result<Option<Vec<String>>, SheafError> {
         match self.list_if_present(dir).await? {
             // The first look may have been wrong, or another open may have made it just now.
             None if self.exists(dir).await? => match self.list_if_present(dir).await? {
@@ -108,47 +82,12 @@ impl Folder {
 
     /// Fails, with an error that may pass, if a second look finds what has seemed absent. A draft that
     /// seems to have ended is thrown away, and its job's readers get the previous checkpoint.
-    async fn check_gone(&self, path: &str) -> Result<(), SheafError> {
+    pub(super) async fn check_gone(&self, path: &str) -> Result<(), SheafError> {
         if self.exists(path).await? {
             let shown = self.files.show(path);
             return Err(Status::Unavailable.because(format!("{shown} is there, but was not found")));
         }
         Ok(())
-    }
-
-    /// As [`Self::draft`]. If there is none, `owner` makes a directory for one to begin in.
-    pub async fn make_draft(
-        &self,
-        draft: RunId,
-        owner: AttemptId,
-        file: &FileName,
-    ) -> Result<StoredDraft, SheafError> {
-        if let Some(found) = self.draft(draft).await? {
-            return Ok(found);
-        }
-        let ticket = Ticket { attempt: owner, nonce: self.host.random() };
-        let new = format!("{DRAFTS_DIR}/{NEW}{ticket}");
-        let records = format!("{new}/{ticket}/{RECORDS}");
-        let home = home_of(draft);
-        let make = async {
-            self.with_room_to_start(|| self.make_own_dir(&records)).await?;
-            // Someone who tidies empty directories away would otherwise end the draft.
-            let marker = format!("{records}/{}", marker_of(file));
-            let mark = async || {
-                let write = || self.files.write_unsynced(&marker, Vec::new());
-                self.write_first(&records, write).await.map_err(self.cannot("write", &marker))
-            };
-            self.with_room_to_start(&mark).await?;
-            self.files.rename(&new, &home).await.map_err(self.cannot("make", &home))
-        };
-        let made = make.await;
-        if made.is_err() {
-            // In place, a rename that lands late could name a directory that is half deleted.
-            self.throw_away(&new).await.ok();
-        }
-        // Whatever the rename has said, the directory may be there: this one, or another open's.
-        let ended = || Status::Unavailable.because("the draft has ended as it was made");
-        self.draft(draft).await?.ok_or_else(|| made.err().unwrap_or_else(ended))
     }
 
     /// The report of the save `id`, if it has revised `draft` after the record numbered `since`. The
@@ -213,67 +152,12 @@ impl Folder {
         Ok(named.iter().chain(&root.parts).map(|part| part.object).collect())
     }
 
-    /// Takes `dir` away at one stroke, and deletes it in the background.
-    async fn throw_away(&self, dir: &str) -> Result<(), SheafError> {
-        let trash = format!("{DRAFTS_DIR}/{TRASH}{:016x}", self.host.random());
-        self.rename_once(dir, &trash).await?;
-        let folder = self.clone();
-        self.in_background_quietly(async move { folder.empty_draft_trash().await });
-        Ok(())
-    }
-
     /// For a `chore` that races with others which do the same, so that its errors mean nothing.
-    fn in_background_quietly(
+    pub(super) fn in_background_quietly(
         &self,
         chore: impl Future<Output = Result<(), SheafError>> + Send + 'static,
     ) {
         self.in_background(async move { chore.await.or(Ok(())) });
-    }
-
-    /// The drafts that can be read.
-    pub(super) async fn all_drafts(&self) -> Result<Vec<StoredDraft>, SheafError> {
-        let mut drafts = Vec::new();
-        for name in self.list(DRAFTS_DIR).await? {
-            let Some(draft) = parse_run(&name) else { continue };
-            drafts.extend(self.draft(draft).await.ok().flatten());
-        }
-        Ok(drafts)
-    }
-
-    pub(super) async fn empty_draft_trash(&self) -> Result<(), SheafError> {
-        for name in self.list(DRAFTS_DIR).await?.iter().filter(|name| name.starts_with(TRASH)) {
-            self.remove_tree(&format!("{DRAFTS_DIR}/{name}")).await.ok();
-        }
-        Ok(())
-    }
-
-    /// Frees what has this `name` among the drafts, unless a run that may be alive needs it.
-    pub(super) async fn sweep_draft(&self, name: &str) -> Result<(), SheafError> {
-        let path = format!("{DRAFTS_DIR}/{name}");
-        let is_dead = async |run| self.is_dead(run, timeouts::FOLDER_SAVE_SILENCE).await;
-        if name.starts_with(TRASH) {
-            return self.remove_tree(&path).await;
-        }
-        if let Some(ticket) = name.strip_prefix(NEW).and_then(Ticket::parse)
-            && is_dead(ticket.attempt.run).await?
-        {
-            return self.throw_away(&path).await;
-        }
-        if let Some((draft, reader)) = parse_reader(name)
-            && is_dead(reader).await?
-        {
-            return self.forget_reader(draft, reader).await;
-        }
-        let Some(draft) = parse_run(name) else { return Ok(()) };
-        let Some(draft) = self.draft(draft).await? else {
-            return self.files.remove_dir(&path).await.map_err(self.cannot("remove", &path));
-        };
-        for run in draft.runs() {
-            if !is_dead(run).await? {
-                return Ok(());
-            }
-        }
-        draft.end().await
     }
 }
 
@@ -281,12 +165,6 @@ impl StoredDraft {
     /// The directory that has all its objects.
     pub fn dir(&self) -> &str {
         &self.dir
-    }
-
-    /// Closes it to whoever cannot reach the checkpoints of `file`. It must have no objects yet.
-    pub async fn close_like(&self, file: &FileName) -> Result<(), SheafError> {
-        let (folder, goal) = (&self.folder, self.folder.checkpoints(file)?.dir);
-        folder.files.close_like(&self.dir, &goal).await.map_err(folder.cannot("close", &self.dir))
     }
 
     /// Closes it to whoever cannot read the flat `file`. It must have no objects yet.
@@ -297,7 +175,8 @@ impl StoredDraft {
 
     /// What a checkpoint that is made from this `revision` of it says of itself.
     pub fn origin(&self, revision: Checkpoint) -> DraftOrigin {
-        DraftOrigin { nonce: self.ticket.nonce, revision }
+        // Only half of a ticket's nonce is random.
+        DraftOrigin { nonce: self.ticket.nonce ^ self.ticket.attempt.run.0, revision }
     }
 
     /// The runs that keep it alive: its members, or until it has any the run that made its directory.
@@ -308,11 +187,7 @@ impl StoredDraft {
         }
     }
 
-    pub(super) async fn is_of(&self, file: &FileName) -> Result<bool, SheafError> {
-        self.folder.exists(&format!("{}/{}", self.records(), marker_of(file))).await
-    }
-
-    fn records(&self) -> String {
+    pub(super) fn records(&self) -> String {
         format!("{}/{RECORDS}", self.dir)
     }
 
@@ -432,13 +307,6 @@ impl StoredDraft {
     /// Ends it, unless its record has changed since it was read.
     pub async fn end(&self) -> Result<(), SheafError> {
         self.swap(&File::default()).await.map(drop)
-    }
-
-    async fn move_to_trash(&self) -> Result<(), SheafError> {
-        self.folder.throw_away(&self.dir).await?;
-        // This fails if the next draft of the name is there already.
-        self.folder.files.remove_dir(parent_dir(&self.dir)).await.ok();
-        Ok(())
     }
 
     /// Removes the objects that the revision at `old` needed, and this one does not. No later one can

@@ -1,5 +1,8 @@
 //! Letting old checkpoints expire under the one that a change has committed, while it still has the turn.
 //!
+//! It takes nothing on trust from the save: it sees for itself that the new checkpoint is whole, and that no
+//! description or note asks to keep more. An answer that does not come only puts it off.
+//!
 //! Only the length of each file shows that a checkpoint which is to stay is whole. That is a call for each, and
 //! a large job's checkpoint has thousands. So its outcome comes first, and the expiry follows in the background.
 //!
@@ -10,17 +13,20 @@ use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::time::Duration;
 
+use futures::future::join3;
 use sheaf_core::folder::{
-    Condition, Description, Expiry, FEW_FILES, FolderOptions, Found, group_of, object_path,
+    Asks, Condition, Description, Expiry, FEW_FILES, FolderOptions, Found, group_of, object_path,
 };
+use sheaf_core::retry::may_pass;
 use sheaf_core::{Checkpoint, SheafError, Status, timeouts};
 use sheaf_net::Step;
 
 use super::Folder;
 use super::change::Change;
-use super::checkpoints::is_damage;
+use super::checkpoints::{is_damage, keep_noted_in};
 use super::doubt::Rotten;
 use super::objects::for_all;
+use super::stuck::Late;
 
 /// While a file has fewer checkpoints than it keeps, so many are looked at. The rest are taken to be
 /// whole, since none can expire for their sake.
@@ -39,8 +45,7 @@ pub(super) enum Due {
 struct Inspected {
     number: Checkpoint,
     condition: Condition,
-    /// How many checkpoints it asks to keep, if its description was read.
-    keep: Option<NonZero<u32>>,
+    asks: Asks,
 }
 
 /// How many of the file's `numbers` should have expired before the checkpoint that has this `description`.
@@ -49,12 +54,20 @@ fn missed(description: &Description, numbers: &[Checkpoint]) -> usize {
     older.count().saturating_sub(description.policy.keep.get() as usize)
 }
 
+/// Those of the `inspected` that expire under the checkpoint that has this `description`, if that is whole.
+fn pushed_out_by(description: &Description, inspected: &[Inspected]) -> Vec<Checkpoint> {
+    let mut expiry = Expiry::new(description.policy, &description.checkpoint);
+    let expiring = inspected.iter().filter(|it| expiry.expires(it.number, it.condition));
+    expiring.map(|older| older.number).collect()
+}
+
 impl Folder {
-    /// Waits for the expiries that have followed their outcomes, for as long as the file system answers.
+    /// Waits for the expiries that have followed their outcomes, and for the flat files that are catching
+    /// up, for as long as the file system answers.
     pub async fn finish_expiries(&self) {
         tokio::select! {
             biased;
-            () = self.late_expiries.wait_until(|count| *count == 0) => {}
+            () = self.promised_chores.wait_until(|count| *count == 0) => {}
             () = self.until_silent(timeouts::FOLDER_FIRST_LATE_CALL) => {}
         }
     }
@@ -71,7 +84,7 @@ impl Change {
         if committed.objects.len() > FEW_FILES && missed(committed, &numbers) == 0 {
             return Due::AfterOutcome(numbers);
         }
-        Due::Now(self.expiring(committed, numbers, options).await)
+        Due::Now(self.expiring(committed, numbers, options, Duration::ZERO).await)
     }
 
     /// The expiry that is [`Due::AfterOutcome`]. It counts as begun at once, or the job could leave before it.
@@ -81,10 +94,11 @@ impl Change {
         numbers: Vec<Checkpoint>,
         options: FolderOptions,
     ) -> impl Future<Output = ()> {
-        self.folder.late_expiries.update(|count| *count += 1);
+        self.folder.promised_chores.update(|count| *count += 1);
         async move {
-            self.expire_or_leave(self.expiring(&committed, numbers, options).await).await;
-            self.folder.late_expiries.update(|count| *count -= 1);
+            let expiring = self.expiring(&committed, numbers, options, Duration::ZERO).await;
+            self.expire_or_leave(expiring).await;
+            self.folder.promised_chores.update(|count| *count -= 1);
         }
     }
 
@@ -94,30 +108,60 @@ impl Change {
         description: &Description,
         numbers: Vec<Checkpoint>,
         options: FolderOptions,
+        least_patience: Duration,
     ) -> Result<Vec<Checkpoint>, SheafError> {
-        let inspected = self.inspect_older(description, numbers).await?;
-        let keep = description.policy.keep;
-        // Its description was late when the save began. The next save learns of it.
-        if inspected.iter().any(|older| older.keep > Some(keep)) {
+        let patience = timeouts::folder_expiry_patience(missed(description, &numbers));
+        let patience = self.folder.stuck.allowing_for_slowness(patience.max(least_patience));
+        let inspected = self.inspect_older(description, numbers.clone(), patience).await?;
+        let objects = |it: &&Inspected| it.asks.may_exceed(it.number, description, options);
+        if let Some(older) = inspected.iter().find(objects) {
+            self.warn_none_expires(older, description.policy.keep);
             return Ok(Vec::new());
         }
-        let may_have_raised_keep = |older: &&Inspected| {
-            let is_unheard =
-                older.condition == Condition::Unknown && !description.follows(older.number);
-            description.keep_lost_with == Some(older.number) || is_unheard && options.keep.is_none()
-        };
-        if let Some(lost) = inspected.iter().find(may_have_raised_keep) {
-            let dir = self.folder.files.show(&self.checkpoints.dir_of(lost.number));
+        let expiring = pushed_out_by(description, &inspected);
+        if expiring.is_empty() {
+            return Ok(expiring);
+        }
+        match self.inspect_newest(description, patience).await? {
+            Condition::Whole(_) => Ok(expiring),
+            Condition::Unknown => Ok(Vec::new()),
+            // It neither counts nor replaces any. But an earlier commit may have left some behind.
+            Condition::Incomplete => {
+                let mut extra = description.clone();
+                extra.policy.keep = extra.policy.keep.saturating_add(1);
+                extra.checkpoint.replaces = 0;
+                let inspected = Box::pin(self.inspect_older(&extra, numbers, patience)).await?;
+                Ok(pushed_out_by(&extra, &inspected))
+            }
+        }
+    }
+
+    /// The condition of the checkpoint that has this `description`. It is unknown if that is late or has
+    /// gone, or if a note asks to keep more than it does, since nothing may expire then.
+    async fn inspect_newest(
+        &self,
+        description: &Description,
+        patience: Duration,
+    ) -> Result<Condition, SheafError> {
+        let (file, number) = (&self.checkpoints.file, description.checkpoint.number);
+        let (checkpoints, owned) = (self.checkpoints.clone(), description.clone());
+        let lengths = async move { checkpoints.condition_of(&owned).await };
+        let (names, found, condition) = join3(
+            self.folder.list(&self.checkpoints.dir),
+            self.checkpoints.get_unless_stuck(number, patience),
+            self.folder.unless_stuck(self.checkpoints.dir_of(number), patience, lengths),
+        )
+        .await;
+        let (Ok(found), Ok(condition)) = (found, condition) else { return Ok(Condition::Unknown) };
+        let keeps_enough = keep_noted_in(&names?) <= Some(description.policy.keep);
+        let Some(found) = found?.filter(|_| keeps_enough) else { return Ok(Condition::Unknown) };
+        let condition = if found.description.is_ok() { condition? } else { Condition::Incomplete };
+        if condition == Condition::Incomplete {
             tracing::warn!(
-                "no checkpoint of {} expires, since a damaged description may have asked to keep \
-                 more than {keep}. Set SHEAF_KEEP, or remove {dir}",
-                self.checkpoints.file
+                "checkpoint {number} of {file} is damaged, so it pushes out no older one: see `sheaf verify {file}`"
             );
-            return Ok(Vec::new());
         }
-        let mut expiry = Expiry::new(description.policy, &description.checkpoint);
-        let expiring = inspected.iter().filter(|it| expiry.expires(it.number, it.condition));
-        Ok(expiring.map(|older| older.number).collect())
+        Ok(condition)
     }
 
     /// Looks at the checkpoints before the one that has this `description`, the newest first, if any could expire.
@@ -125,6 +169,7 @@ impl Change {
         &self,
         description: &Description,
         numbers: Vec<Checkpoint>,
+        patience: Duration,
     ) -> Result<Vec<Inspected>, SheafError> {
         let mut older = numbers.clone();
         older.retain(|number| *number < description.checkpoint.number);
@@ -134,15 +179,19 @@ impl Change {
         }
         let rotten = self.checkpoints.rotten().await?;
         self.checkpoints.forget_rot(&rotten, &numbers).await;
-        let patience = timeouts::folder_expiry_patience(missed(description, &numbers));
         let inspect = async |(age, number): (usize, Checkpoint), is_surplus: bool| {
             if older.len() < keep && age >= MOST_INSPECTED {
-                return Ok(Inspected { number, condition: Condition::Whole(number), keep: None });
+                let asks = Asks::ToKeep(description.policy.keep);
+                return Ok(Inspected { number, condition: Condition::Whole(number), asks });
             }
             let inspected = self.inspect(number, is_surplus, &rotten, patience).await;
             let inspected = inspected.inspect_err(|why| self.warn_cannot_expire(number, why));
+            if inspected.as_ref().is_err_and(|why| why.status != Status::Denied && !is_damage(why))
+            {
+                return Ok(self.inspect_outline(number).await);
+            }
             // What cannot be read neither expires, nor counts as one of those that are kept.
-            let unknown = Inspected { number, condition: Condition::Unknown, keep: None };
+            let unknown = Inspected { number, condition: Condition::Unknown, asks: Asks::Lost };
             Ok(inspected.ok().flatten().unwrap_or(unknown))
         };
         let mut newer = Vec::from_iter(older.iter().rev().copied().enumerate());
@@ -156,7 +205,7 @@ impl Change {
         Ok(inspected)
     }
 
-    /// Gives nothing if the description is damaged or stuck. One that `is_surplus` expires whole or not.
+    /// Gives nothing if the description is damaged. One that `is_surplus` expires whole or not.
     async fn inspect(
         &self,
         number: Checkpoint,
@@ -164,13 +213,25 @@ impl Change {
         rotten: &Rotten,
         patience: Duration,
     ) -> Result<Option<Inspected>, SheafError> {
-        let found = self.checkpoints.get_unless_stuck(number, patience).await.transpose()?;
-        let Some(Some(Found { description: Ok(description), .. })) = found else { return Ok(None) };
+        let found = match self.checkpoints.get_unless_stuck(number, patience).await {
+            Ok(found) => found?,
+            Err(Late) => return Ok(Some(self.inspect_outline(number).await)),
+        };
+        let Some(Found { description: Ok(description), .. }) = found else { return Ok(None) };
         let condition = match is_surplus {
             true => self.check_open(&description).await.map(|()| Condition::Incomplete)?,
             false => self.condition_given(&description, rotten, patience).await?,
         };
-        Ok(Some(Inspected { number, condition, keep: Some(description.policy.keep) }))
+        Ok(Some(Inspected { number, condition, asks: Asks::ToKeep(description.policy.keep) }))
+    }
+
+    /// All that is known of a checkpoint that has not answered.
+    async fn inspect_outline(&self, number: Checkpoint) -> Inspected {
+        let asks = match self.checkpoints.outline(number).await {
+            Ok(Some(outline)) => Asks::ToKeep(outline.policy().keep),
+            Ok(None) | Err(_) => Asks::Late,
+        };
+        Inspected { number, condition: Condition::Unknown, asks }
     }
 
     /// Fails if a directory of the checkpoint is closed to this user. One name in each shows that.
@@ -187,23 +248,48 @@ impl Change {
         for_all(BTreeMap::from_iter(objects).into_values(), find).await.map(drop)
     }
 
-    /// Removes the checkpoints of these `numbers`, the oldest first.
+    /// Removes the checkpoints of these `numbers`, the oldest first. One that stays holds up no other.
+    ///
+    /// # Errors
+    /// If another try may remove more.
     pub(super) async fn expire(&self, numbers: Vec<Checkpoint>) -> Result<(), SheafError> {
+        let mut result = Ok(());
         for number in numbers.into_iter().rev() {
             self.folder.host.step(Step::Expiring).await;
-            match self.remove_checkpoint(number).await {
-                // This does not pass by itself, so stopping here would keep all later ones for good.
-                Err(why) if why.status == Status::Denied => self.warn_cannot_expire(number, &why),
-                removed => removed?,
+            let Err(why) = self.remove_checkpoint(number).await else { continue };
+            // Another change has ended the turn, and the rest is up to that one.
+            if !self.folder.exists(&self.dir_in_turn()).await? {
+                return Err(why);
+            }
+            self.warn_cannot_expire(number, &why);
+            if may_pass(&why) {
+                result = Err(why);
             }
         }
-        Ok(())
+        result
     }
 
     /// As [`Self::expire`], for a save whose success does not depend on it.
     pub(super) async fn expire_or_leave(&self, numbers: Result<Vec<Checkpoint>, SheafError>) {
         if let Err(why) = async { self.expire(numbers?).await }.await {
             tracing::info!("old checkpoints are left to the next save: {why}");
+        }
+    }
+
+    fn warn_none_expires(&self, because_of: &Inspected, keep: NonZero<u32>) {
+        let file = &self.checkpoints.file;
+        let dir = self.folder.files.show(&self.checkpoints.dir_of(because_of.number));
+        match because_of.asks {
+            // Its description was late when the save began. The next save learns of it.
+            Asks::ToKeep(_) => {}
+            Asks::Late => tracing::warn!(
+                "no checkpoint of {file} expires until the description in {dir} answers, since it \
+                 may ask to keep more than {keep}"
+            ),
+            Asks::Lost => tracing::warn!(
+                "no checkpoint of {file} expires, since a damaged description may have asked to keep \
+                 more than {keep}. Set SHEAF_KEEP, or remove {dir}"
+            ),
         }
     }
 

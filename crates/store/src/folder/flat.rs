@@ -11,6 +11,7 @@
 //! by one that is true of both files. A crash may leave that one, but never one that is wrong.
 
 use std::io::ErrorKind;
+use std::sync::atomic::Ordering::Relaxed;
 
 use sheaf_core::arrays::Contents;
 use sheaf_core::folder::ARRAYS_SUFFIX;
@@ -22,7 +23,7 @@ use sheaf_net::{InjectedBug, Step};
 use super::afresh::unless_absent;
 use super::change::Change;
 use super::flat_rights::Kind;
-use super::{Save, arrays};
+use super::{Save, arrays, is_incomplete_array_list, unedited_array_list};
 
 /// The staged names, in the order in which they are renamed.
 const ARRAYS_BETWEEN: &str = "arrays-between";
@@ -60,6 +61,12 @@ pub struct Staged {
 impl Save {
     /// Finds what would stop the rename to the file's name, which may not fail after the commit.
     pub async fn check_target(&self) -> Result<(), SheafError> {
+        if self.change.target().rsplit('/').next() == Some(sheaf_net::os::CLUSTER_FILE) {
+            return Err(Status::Invalid.because(format!(
+                "{} cannot be a flat file, since its directory would pass for a cluster's folder",
+                self.change.target()
+            )));
+        }
         self.change.check_replace().await?;
         if self.may_replace_target().await? {
             return Ok(());
@@ -67,6 +74,25 @@ impl Save {
         // A rival's save would explain the file.
         self.check_base().await?;
         Err(self.change.foreign_target())
+    }
+
+    /// Publishes the checkpoint that it has `committed` anew, unless its image has got the name. A staged image
+    /// that somebody has deleted looks just like one that has been renamed.
+    pub(super) async fn ensure_published(&self, committed: &KeptCheckpoint) {
+        let Change { folder, checkpoints, .. } = &self.change;
+        let image = self.change.image_of(committed.number, committed.attempt);
+        // Its user may have moved it away already.
+        let has_placed = self.change.has_placed_image.load(Relaxed);
+        if has_placed || self.change.is_linked_to(&image).await == Ok(true) {
+            return;
+        }
+        let mut renamed = committed.clone();
+        renamed.root.dir = checkpoints.dir_of(committed.number);
+        folder.catch_up(&checkpoints.file, &renamed).await;
+        // That has ended the turn in which the old checkpoints were to expire.
+        if let Err(why) = folder.expire_overdue_of(&checkpoints.file, self.options).await {
+            tracing::info!("old checkpoints are left to the next save: {why}");
+        }
     }
 }
 
@@ -101,7 +127,7 @@ impl Change {
             Err(error) if error.status == Status::Corrupt => Ok(Some(Vec::new())),
             // Another user's restart has made it, with his umask.
             Err(error) if error.status == Status::Denied => Ok(Some(Vec::new())),
-            shown => shown,
+            shown => Ok(shown?.map(unedited_array_list)),
         }
     }
 
@@ -109,15 +135,16 @@ impl Change {
     pub(super) async fn stage_lists(&self, arrays: &Contents) -> Result<(), SheafError> {
         let (folder, dir) = (&self.folder, self.dir_before_turn());
         let shown = self.shown_list().await?;
+        // Another try must stage the same lists, since those of the first may be there.
+        let Staged { shown, .. } =
+            self.staged.get_or_init(|| Staged { arrays: arrays.clone(), shown });
         let lists = arrays::replacements(shown.as_deref(), arrays);
         lists.check_length()?;
         let beside = lists.between.clone().or_else(|| shown.clone());
-        self.staged.get_or_init(|| Staged { arrays: arrays.clone(), shown });
         let stage = async {
             for (name, list) in [(ARRAYS_BETWEEN, &lists.between), (ARRAYS_AFTER, &lists.after)] {
                 let Some(list) = list else { continue };
-                let path = format!("{dir}/{name}");
-                folder.files.write_like(&path, &self.arrays_path(), list.clone()).await?;
+                self.stage_list(name, list).await?;
             }
             // Otherwise a power cut could keep the staged image, and lose the list that must go first.
             if lists.between.is_some() {
@@ -125,9 +152,23 @@ impl Change {
             }
             // If this is lost, the list is only removed without need.
             let Some(list) = beside else { return Ok(()) };
-            folder.files.write_unsynced(&format!("{dir}/{ARRAYS_BESIDE}"), list).await
+            self.stage_list(ARRAYS_BESIDE, &list).await
         };
         stage.await.map_err(folder.cannot("write to", &dir))
+    }
+
+    async fn stage_list(&self, name: &str, list: &[u8]) -> std::io::Result<()> {
+        let (files, model) = (&self.folder.files, self.arrays_path());
+        let path = format!("{}/{name}", self.dir_before_turn());
+        match files.write_like(&path, &model, list.to_vec()).await {
+            // An earlier try has made it, and may not have written or synced it.
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                let private = format!("{path}-{:016x}", self.folder.host.random());
+                files.write_like(&private, &model, list.to_vec()).await?;
+                files.rename(&private, &path).await
+            }
+            written => written,
+        }
     }
 
     /// Stages the sealed file at `image`. This may be repeated: a link that lands late can only make
@@ -183,11 +224,17 @@ impl Change {
         if self.is_behind(stamp, newest).await? {
             return Ok(true);
         }
+        // In a copy of the folder the file is no link, and its save may have died before its list.
+        if self.shown_list().await?.is_some_and(|list| is_incomplete_array_list(&list))
+            && self.has_bytes_of_any(stamp, std::slice::from_ref(newest)).await?
+        {
+            return Ok(true);
+        }
         self.warn_if_successor(stamp, newest).await?;
         Ok(false)
     }
 
-    /// If a dead job committed `number`, a name that is not `staged` may have been purged and not renamed.
+    /// A name of checkpoint `number` that is not `staged` may have been purged and not renamed.
     /// This keeps those that are left from pairing a file with the list of another. A restart does the rest.
     async fn allow_for_purge(
         &self,
@@ -286,6 +333,8 @@ impl Change {
             if staged.iter().any(|name| name == IMAGE) && self.is_edited(number).await? {
                 return Ok(false);
             }
+        }
+        if commit == Commit::Found || !staged.iter().any(|name| name == IMAGE) {
             self.allow_for_purge(number, &mut staged).await?;
         }
         let is_staged = |name: &str| staged.iter().any(|it| it == name);

@@ -2,16 +2,18 @@
 //!
 //! Only its owner can change a file's rights. So if a colleague has made what is staged, and that has
 //! other rights than the old file, a copy takes the name in its stead. If no copy can be made, the
-//! staged file is used only if it lets nobody do more than the old one did.
+//! staged file is used only if it lets nobody do more than the old one did. If the old file's rights
+//! change just as it is replaced, the copy follows.
 //!
 //! The copy is made in the holder's directory in the turn, so it too can get the name only until the turn ends.
 
+use std::fmt::Display;
 use std::sync::Arc;
 
 use futures::future::OptionFuture;
 use sheaf_core::folder::Mark;
 use sheaf_core::{ByteRange, Checkpoint, SheafError, Status};
-use sheaf_fs::{LateRights, OpenFile, TakenRights};
+use sheaf_fs::{LateRights, MissedRights, OpenFile, TakenRights};
 
 use super::afresh::unless_absent;
 use super::change::Change;
@@ -44,10 +46,12 @@ impl Change {
             return self.put_in_place(&staged, kind, None).await;
         }
         let is_wider = match self.take_rights(&staged, kind).await? {
-            TakenRights::Given(late) => return self.put_in_place(&staged, kind, late).await,
+            TakenRights::Given(late) => {
+                return self.put_in_place_or_copy(&staged, kind, late).await;
+            }
             TakenRights::Refused { is_wider } => is_wider,
         };
-        let copy = format!("{staged}-copy-{:016x}", folder.host.random());
+        let copy = self.name_for_copy(&staged);
         let copied = self.copy_with_rights(&staged, &copy, kind).await;
         // Another process has published it meanwhile, or has ended the turn.
         if !folder.exists(&staged).await? {
@@ -117,17 +121,57 @@ impl Change {
         kind: Kind<'_>,
         late_rights: Option<LateRights>,
     ) -> Result<bool, SheafError> {
+        let (replaced, _) = self.replace_and_catch_up(path, kind, late_rights).await;
+        replaced
+    }
+
+    /// As [`Self::put_in_place`], for what may be a colleague's.
+    async fn put_in_place_or_copy(
+        &self,
+        staged: &str,
+        kind: Kind<'_>,
+        late_rights: Option<LateRights>,
+    ) -> Result<bool, SheafError> {
+        let (replaced, missed) = self.replace_and_catch_up(staged, kind, late_rights).await;
+        let Some(give_missed) = missed.filter(|_| replaced == Ok(true)) else { return replaced };
         let goal = self.goal_of(kind);
-        let replaced = match kind {
-            Kind::Image { .. } => self.put_image_in_place(path).await,
-            Kind::List => self.folder.rename_once(path, &goal).await.map(|()| true),
+        let copy = self.name_for_copy(staged);
+        let replace_again = async {
+            let late = self.copy_with_rights(&goal, &copy, kind).await?;
+            give_missed(copy.clone()).await.map_err(self.folder.cannot("replace", &goal))?;
+            self.put_in_place(&copy, kind, late).await
         };
-        // Even after an error, since the rename may have been made.
-        if let Some(Err(why)) = OptionFuture::from(late_rights).await {
-            let shown = self.folder.files.show(&goal);
-            tracing::warn!("{shown} may have missed a change of its rights: {why}");
+        if let Err(why) = replace_again.await {
+            self.warn_of_missed_rights(kind, &why);
         }
         replaced
+    }
+
+    async fn replace_and_catch_up(
+        &self,
+        path: &str,
+        kind: Kind<'_>,
+        late_rights: Option<LateRights>,
+    ) -> (Result<bool, SheafError>, Option<MissedRights>) {
+        let replaced = match kind {
+            Kind::Image { .. } => self.put_image_in_place(path).await,
+            Kind::List => self.folder.rename_once(path, &self.goal_of(kind)).await.map(|()| true),
+        };
+        // Even after an error, since the rename may have been made.
+        let caught_up = OptionFuture::from(late_rights).await.unwrap_or(Ok(None));
+        (
+            replaced,
+            caught_up.inspect_err(|why| self.warn_of_missed_rights(kind, why)).ok().flatten(),
+        )
+    }
+
+    fn warn_of_missed_rights(&self, kind: Kind, why: &dyn Display) {
+        let shown = self.folder.files.show(&self.goal_of(kind));
+        tracing::warn!("{shown} may have missed a change of its rights: {why}");
+    }
+
+    fn name_for_copy(&self, staged: &str) -> String {
+        format!("{staged}-copy-{:016x}", self.folder.host.random())
     }
 
     /// Makes a `copy` of what is `staged`, and gives it the rights of the file that it is to replace.

@@ -21,34 +21,33 @@ use sheaf_core::extents::Extents;
 use sheaf_core::folder::{Stamp, flat_image, object_path};
 use sheaf_core::image::Manifest;
 use sheaf_core::{AttemptId, ByteRange, SheafError, Status, timeouts};
-use sheaf_fs::{OpenFile, OpenMode};
+use sheaf_fs::OpenFile;
 use sheaf_net::{Budget, Buffer};
 
+use super::image_move::Move;
 use super::writer::as_write_error;
 use super::{Folder, Save};
 use crate::Image;
 
 /// Of a copy. A window takes a stripe of memory, and up to as much again while it is read.
 const WINDOWS_AT_ONCE: usize = 4;
-/// An image that has no room beside its copy is moved in about so many parts, and needs room for one.
-const PARTS: u64 = 64;
 
 /// How far a save has got with its image. A step that has failed may yet land, so none is undone.
 #[derive(Clone, Default)]
 pub(super) enum Sealing {
     #[default]
     NoImage,
-    /// The image was `made` with this stamp, and then given this `size`. It `is_read` once a program
-    /// on this machine is known to have read it.
+    /// The image was `made` with this stamp, and then given this `size`. It `is_exposed` once a program
+    /// on this machine is known to have read it, or a write to it has failed during a move.
     Made {
         made: Stamp,
         size: u64,
-        is_read: bool,
+        is_exposed: bool,
     },
     /// A whole copy is at this path, or has taken the image's place.
     Copied(String),
-    /// Part of the image has been freed for a copy that has failed, and the save fails with this error.
-    Spoilt(SheafError),
+    /// The image is being moved to a new file, and each has some of its bytes.
+    Moving(Move),
     Sealed,
 }
 
@@ -59,7 +58,7 @@ pub(super) fn unsealed_path(dir: &str, attempt: AttemptId) -> String {
 
 impl Save {
     /// Creates the image, as one hole of `size` bytes, and stages the list of its `arrays`.
-    /// After an error the save must be begun anew, or a staged list could be made twice.
+    /// After an error the save must be begun anew.
     pub async fn create_image(&self, size: u64, arrays: &Contents) -> Result<(), SheafError> {
         let folder = &self.change.folder;
         let create = async {
@@ -77,7 +76,7 @@ impl Save {
                 file.sync().await.map(|()| stamp)
             };
             let stamp = write.await.map_err(folder.cannot("create", &image))?;
-            self.progress.lock().sealing = Sealing::Made { made: stamp, size, is_read: false };
+            self.progress.lock().sealing = Sealing::Made { made: stamp, size, is_exposed: false };
             self.change.stage_lists(arrays).await
         };
         match create.await {
@@ -113,20 +112,21 @@ impl Save {
     ) -> Result<(), SheafError> {
         let (folder, image) = (&self.change.folder, self.image());
         let sealing = self.progress.lock().sealing.clone();
-        if let Sealing::Spoilt(error) = sealing {
-            return Err(error);
+        if let Sealing::Moving(moving) = sealing {
+            self.resume_move(manifest, moving).await.map_err(as_write_error)?;
         }
-        if let Sealing::Made { made, size, is_read } = sealing {
+        let sealing = self.progress.lock().sealing.clone();
+        if let Sealing::Made { made, size, is_exposed } = sealing {
             folder.rename_once(&self.unsealed_image(), &image).await?;
             let missing = || folder.write_error("finish", &image, &ErrorKind::NotFound.into());
             let now = folder.stamp(&image).await?.ok_or_else(missing)?;
             // A reader who has yet to finish sees by the rename that the file has changed under him.
             let readers = self.progress.lock().readers.take();
             let name = flat_image(self.change.ticket.attempt).to_string();
-            let is_read = is_read || readers.is_some_and(|readers| readers.have_read(&name));
-            self.progress.lock().sealing = Sealing::Made { made, size, is_read };
+            let is_exposed = is_exposed || readers.is_some_and(|readers| readers.have_read(&name));
+            self.progress.lock().sealing = Sealing::Made { made, size, is_exposed };
             // The copy checks every byte, so it also decides about a file that somebody has swapped in.
-            let is_private = now.is_same_file(made) && now.accessed <= made.accessed && !is_read;
+            let is_private = now.is_same_file(made) && now.accessed <= made.accessed && !is_exposed;
             let target = self.change.target();
             let rights = folder.files.private_rights(target).await;
             let rights = rights.map_err(folder.cannot("replace", target))?;
@@ -159,62 +159,24 @@ impl Save {
         let copy_all = |copy: Arc<dyn OpenFile>| async move {
             folder.copy_range(&self.image(), source, &*copy, all).await
         };
-        match self.fill_new_file(size, copy_all).await {
+        let path = self.new_copy();
+        let copied = folder.fill_like(&path, self.change.target(), size, copy_all).await;
+        match copied.map_err(as_write_error) {
             Err(full) if full.status == Status::NoSpace => {
-                let move_all = |copy| self.move_image(source, copy, size, &full);
-                self.fill_new_file(size, move_all).await.map_err(|_| full.clone())
+                self.move_image(source, size, full).await.map_err(as_write_error)
             }
-            copied => copied,
+            copied => copied.map(|()| path),
         }
     }
 
-    /// Has `fill` write a new file of `size` bytes, and gives its path. Each try has a file of its own,
-    /// since a write that has failed may still land.
-    async fn fill_new_file<F: Future<Output = Result<(), SheafError>>>(
-        &self,
-        size: u64,
-        fill: impl FnOnce(Arc<dyn OpenFile>) -> F,
-    ) -> Result<String, SheafError> {
-        let (folder, dir) = (&self.change.folder, self.change.dir_before_turn());
+    /// A path for a copy of the image. Each try has its own, since a write that has failed may still land.
+    pub(super) fn new_copy(&self) -> String {
         let name = flat_image(self.change.ticket.attempt);
-        let path = format!("{dir}/{name}.{:016x}", folder.host.random());
-        folder.fill_like(&path, self.change.target(), size, fill).await.map_err(as_write_error)?;
-        Ok(path)
-    }
-
-    /// Copies the image part by part from its end, and cuts it short as it goes, for a folder that is too
-    /// `full` to hold it twice. After the first cut no other try can succeed.
-    async fn move_image(
-        &self,
-        source: &Image,
-        copy: Arc<dyn OpenFile>,
-        size: u64,
-        full: &SheafError,
-    ) -> Result<(), SheafError> {
-        let (folder, image) = (&self.change.folder, self.image());
-        // On Lustre this would wait for as long as the replaced writer hangs.
-        let open = folder.files.open(&image, OpenMode::Write);
-        let opened = folder.host.timeout(timeouts::FOLDER_TURN, open).await;
-        let old = opened.and_then(Result::ok).ok_or_else(|| full.clone())?;
-
-        let mut windows = Vec::new();
-        let mut rest = ByteRange::new(0, size);
-        while let Some((window, after)) = source.next_window(rest, folder.stripe).await? {
-            windows.push(window.hull());
-            rest = after;
-        }
-        // Parts go by windows and not by the size, since holes take no room.
-        let windows_in_part = (windows.len() / PARTS as usize).max(WINDOWS_AT_ONCE);
-
-        let mut end = size;
-        for first in windows.into_iter().step_by(windows_in_part).rev() {
-            folder.copy_range(&image, source, &*copy, ByteRange::new(first.start, end)).await?;
-            self.progress.lock().sealing = Sealing::Spoilt(full.clone());
-            // The last checksum of the part before may cover some of this window too.
-            old.set_length(first.end).await.map_err(folder.cannot("cut", &image))?;
-            end = first.start;
-        }
-        Ok(())
+        format!(
+            "{}/{name}.{:016x}",
+            self.change.dir_before_turn(),
+            self.change.folder.host.random()
+        )
     }
 }
 

@@ -7,7 +7,8 @@
 //! If they are many or large, the job's nodes share that work.
 //!
 //! A sync that has failed cannot be tried again, and one that is stuck may never end. Such a file is
-//! copied to a new one. Only the save's coordinator does that, since a copy takes the place of a name.
+//! copied to a new one, and so is one that a node may have synced without saying how that went.
+//! Only the save's coordinator does that, since a copy takes the place of a name.
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};

@@ -5,18 +5,18 @@
 //!
 //! | to learn how | read |
 //! | --- | --- |
-//! | checkpoints are found, without writing | [`checkpoints`] |
+//! | checkpoints are found, without writing | [`checkpoints`], [`misplaced`], [`unsynced`] |
 //! | a checkpoint is built, and committed by one rename | [`save`] |
 //! | what it inherits is checked | [`inherited`] |
 //! | old ones expire, and one that is in doubt does not count towards `keep` | [`expiry`], [`doubt`] |
-//! | a save gets past a storage target that is stuck | [`stuck`] |
-//! | one process at a time changes a file, although any may die or pause | [`change`] |
-//! | all ranks get one outcome | [`runs`], [`messages`], [`spare`], [`refusal`] |
-//! | a flat image is written, and then never again | [`image`] |
+//! | a save gets past a storage target that is stuck | [`stuck`], [`outlines`] |
+//! | one process at a time changes a file, although any may die or pause | [`change`], [`aside`] |
+//! | all ranks get one outcome | [`runs`], [`messages`], [`spare`], [`refusal`], [`unannounced`] |
+//! | a flat image is written, and then never again | [`image`], [`image_move`] |
 //! | a flat checkpoint becomes an ordinary file | [`flat`], [`flat_rights`], [`displace`] |
 //! | a file of the user's is told from Sheaf's own | [`ownership`] |
-//! | the opens of a job write one file together | [`draft`], [`vouching`] |
-//! | what dead jobs have left is freed | [`sweep`], [`work`], [`overdue`] |
+//! | the opens of a job write one file together | [`draft`], [`draft_place`], [`vouching`] |
+//! | what dead jobs have left is freed | [`sweep`], [`hints`], [`overdue`] |
 //!
 //! A file system cannot refuse a writer that has been replaced, so such a writer is made harmless:
 //!
@@ -31,6 +31,7 @@
 mod afresh;
 mod arrays;
 mod arrays_reader;
+mod aside;
 mod bad_medium;
 mod calls;
 mod change;
@@ -38,17 +39,23 @@ mod checkpoints;
 mod displace;
 mod doubt;
 mod draft;
+mod draft_place;
 mod expiry;
 mod flat;
 mod flat_rights;
+mod hints;
 mod image;
+mod image_move;
 mod inherited;
 mod job_files;
 mod messages;
+mod misplaced;
 mod naming;
 mod objects;
+mod outlines;
 mod overdue;
 mod ownership;
+mod read_back;
 mod reader;
 mod reads;
 mod refusal;
@@ -61,6 +68,8 @@ mod stuck;
 mod sweep;
 #[cfg(test)]
 mod tests;
+mod unannounced;
+mod unsynced;
 mod vouching;
 mod work;
 mod writer;
@@ -72,15 +81,16 @@ use std::sync::atomic::AtomicBool;
 use parking_lot::Mutex;
 use sheaf_core::file_errors::folder_error;
 use sheaf_core::folder::OLD_CATALOG_DIR;
-use sheaf_core::{Call, RunId, SheafError, Status};
+use sheaf_core::{Call, FileName, RunId, SheafError, Status};
 use sheaf_fs::FileSystem;
 use sheaf_net::{Host, Watched};
 use tokio::sync::Semaphore;
 
 pub use self::arrays::write_array_list;
-pub use self::arrays_reader::{is_incomplete_array_list, read_array_list};
+pub use self::arrays_reader::{is_incomplete_array_list, read_array_list, unedited_array_list};
 pub use self::checkpoints::Checkpoints;
 pub use self::draft::StoredDraft;
+pub use self::draft_place::DraftUse;
 pub use self::job_files::{JobFile, JobFiles};
 pub use self::refusal::Refusal;
 pub use self::save::Save;
@@ -96,14 +106,16 @@ pub struct Folder {
     stuck: Arc<stuck::Stuck>,
     /// How many tasks are tidying up in the background.
     chores: Arc<Watched<usize>>,
-    /// How many of those have old checkpoints yet to expire.
-    late_expiries: Arc<Watched<usize>>,
+    /// How many of those have old checkpoints yet to expire, or a flat file to bring up to date.
+    promised_chores: Arc<Watched<usize>>,
     /// How many more files its readers may keep open for good.
     keepable: Arc<Semaphore>,
     /// The runs that consist of this process alone.
     lone_runs: Arc<Mutex<BTreeSet<RunId>>>,
     /// The last call of each run whose commit this process has asked for.
     committing: Arc<Mutex<BTreeMap<RunId, Call>>>,
+    /// The last save of each run that this process has entered, with its file as the program spells it.
+    entered_saves: Arc<Mutex<BTreeMap<RunId, (Call, FileName)>>>,
     failed_renewals: Arc<Mutex<BTreeMap<RunId, refusal::FailedRenewals>>>,
     /// The paths whose reads have kept failing as on a bad medium.
     bad_files: Arc<Mutex<BTreeSet<String>>>,
@@ -124,20 +136,22 @@ impl Folder {
             calls: Arc::default(),
             stuck: Arc::default(),
             chores: Arc::default(),
-            late_expiries: Arc::default(),
+            promised_chores: Arc::default(),
             keepable,
             lone_runs: Arc::default(),
             committing: Arc::default(),
+            entered_saves: Arc::default(),
             failed_renewals: Arc::default(),
             bad_files: Arc::default(),
             is_expiry_unfinished: Arc::default(),
         })
     }
 
-    /// Refuses a folder that is missing, or that this version would misread.
+    /// Refuses a folder that is missing, that is no store, or that this version would misread.
     pub async fn check(&self) -> Result<(), SheafError> {
         let shown = self.files.show("");
         self.files.kind("").await.map_err(|error| folder_error(&shown, &error))?;
+        self.files.check_meaning().await?;
         self.check_layout("").await
     }
 

@@ -11,6 +11,7 @@ use sheaf_net::Buffer;
 
 use super::Folder;
 use super::afresh::{may_be_stale, unless_absent};
+use crate::GivenUp;
 
 /// Calls to the file system that one process has in flight. Each waits for a round trip.
 pub const AT_ONCE: usize = 32;
@@ -45,7 +46,7 @@ fn spread(objects: impl Iterator<Item = ObjectId>) -> Vec<ObjectId> {
 
 impl Folder {
     /// The objects that `dir` has, in itself and in the subdirectories of those that are `wanted`.
-    pub(super) async fn objects_in(
+    pub async fn objects_in(
         &self,
         dir: &str,
         wanted: &BTreeSet<ObjectId>,
@@ -182,6 +183,19 @@ impl Folder {
             return Ok(());
         }
         self.files.ensure_dir(parent).await.map_err(self.cannot("make", parent))
+    }
+
+    /// Removes from `dir` the objects that have been `given_up`.
+    pub(crate) async fn remove_given_up(
+        &self,
+        dir: &str,
+        given_up: &GivenUp,
+    ) -> Result<(), SheafError> {
+        let first_of = |&epoch| ObjectId { attempt: given_up.attempt, epoch, serial: 0 };
+        let firsts = given_up.epochs.iter().map(first_of).collect();
+        let mut objects = self.objects_in(dir, &firsts).await?;
+        objects.retain(|object| given_up.contains(*object));
+        self.remove_objects(dir, objects.into_iter()).await
     }
 
     /// Removes these `objects` from `dir`, as far as it has them.

@@ -6,17 +6,18 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use sheaf_core::folder::{
-    Condition, DESCRIPTION, Description, DirMark, FolderOptions, Format, Outline, flat_image,
-    object_path,
+    Condition, DESCRIPTION, Description, DirMark, FolderOptions, Format, Found, Outline,
+    flat_image, object_path,
 };
-use sheaf_core::timeouts::FOLDER_LASTING_ERROR;
+use sheaf_core::timeouts::{FOLDER_LASTING_ERROR, FOLDER_SLOWEST_LOOK};
 use sheaf_core::{Checkpoint, FileName, SheafError, Status};
 
-use super::Folder;
 use super::change::Change;
 use super::objects::for_all;
 use super::ownership::unless_unreadable;
+use super::stuck::Late;
 use super::work::Work;
+use super::{Checkpoints, Folder};
 
 /// Another user's file, or a damaged one, would fail every search in the same way.
 fn is_worth_repeating(error: &SheafError) -> bool {
@@ -40,6 +41,11 @@ impl Folder {
             let files = folder.file_names().await?.names;
             let all_work = Vec::from_iter(files.iter().map(Work::of));
             let mut has_failed = for_all(all_work, fails).await?.contains(&true);
+            // The descriptions that are stuck are waited for side by side here, and not one by one below.
+            let ask = async |file: FileName| {
+                Ok(folder.checkpoints(&file)?.newest_in_time().await.is_ok())
+            };
+            for_all(files.clone(), ask).await?;
             for file in files {
                 if let Err(why) = folder.expire_overdue_of(&file, options).await {
                     tracing::info!("old checkpoints of {file} are left to its next save: {why}");
@@ -67,7 +73,7 @@ impl Folder {
         self.overtake_in(work, holder, why).await
     }
 
-    async fn expire_overdue_of(
+    pub(super) async fn expire_overdue_of(
         &self,
         file: &FileName,
         options: FolderOptions,
@@ -91,6 +97,18 @@ impl Folder {
     }
 }
 
+impl Checkpoints {
+    /// As [`Self::newest`], but a description that is stuck fails only the search in its own file.
+    async fn newest_in_time(&self) -> Result<Option<Found>, SheafError> {
+        let get = async |number| {
+            let found = self.get_unless_stuck(number, FOLDER_SLOWEST_LOOK).await;
+            let why = format!("the description of checkpoint {number} does not answer");
+            found.map_err(|Late| Status::Unavailable.because(why))?
+        };
+        self.newest_by(&get).await
+    }
+}
+
 impl Change {
     /// No save is aborted only to make room for another.
     async fn check_holder_is_decided(&self) -> Result<(), SheafError> {
@@ -104,7 +122,7 @@ impl Change {
 
     /// The checkpoints that should have expired under the newest.
     async fn overdue(&self, options: FolderOptions) -> Result<Vec<Checkpoint>, SheafError> {
-        let Some(newest) = self.checkpoints.newest().await? else { return Ok(Vec::new()) };
+        let Some(newest) = self.checkpoints.newest_in_time().await? else { return Ok(Vec::new()) };
         let mut newest = newest.description?;
         let remembered = newest.policy.after(self.checkpoints.policy(options).await?);
         newest.policy = options.policy_for(&self.checkpoints.file, Some(remembered));
@@ -114,7 +132,7 @@ impl Change {
         // This job may be saving another file, so its setting cannot stand in for a lost description's.
         let options = FolderOptions { keep: None, ..options };
         let numbers = self.checkpoints.numbers().await?;
-        let mut overdue = self.expiring(&newest, numbers, options).await?;
+        let mut overdue = self.expiring(&newest, numbers, options, FOLDER_SLOWEST_LOOK).await?;
         // The others were copied in, and a save that may yet fail must not take them.
         overdue.retain(|number| newest.follows(*number));
         if let Some(put_back) = self.last_put_back(&overdue, &newest).await? {

@@ -32,7 +32,7 @@ use sheaf_net::{Budget, Buffer};
 
 use super::afresh::unless_absent;
 use super::change::{Change, prepared_tickets};
-use super::{Folder, Save};
+use super::{Checkpoints, Folder, Save};
 use crate::{Image, SegmentReader};
 
 /// In a checkpoint's directory, a file with the mark of an image that cannot carry one itself.
@@ -89,15 +89,47 @@ impl Folder {
     /// Sheaf does not look there, but other programs do.
     pub async fn check_holes(
         &self,
-        file: &FileName,
+        checkpoints: &Checkpoints,
         kept: &KeptCheckpoint,
     ) -> Result<(), SheafError> {
-        let change = self.no_change(file)?;
+        let mut change = self.no_change(&checkpoints.file)?;
+        // They may be those in `SHEAF_FROM`.
+        change.checkpoints = checkpoints.clone();
         let images = self.images_in(&kept.root.dir).await?;
         if !images.contains(&change.image_of(kept.number, kept.attempt)) {
             return Ok(());
         }
         change.check_image(kept).await
+    }
+
+    /// Why other programs find no checkpoint's bytes in the flat `file`, if they do not. The `kept` ones
+    /// have been verified, but in a copy of the folder that file is no link to any of their images.
+    pub async fn flaw_of_flat_file(
+        &self,
+        file: &FileName,
+        kept: &[KeptCheckpoint],
+    ) -> Result<Option<SheafError>, SheafError> {
+        let change = self.no_change(file)?;
+        let Some(stamp) = change.target_stamp().await? else { return Ok(None) };
+        for kept in kept.iter().rev() {
+            if change.is_linked_to(&change.image_of(kept.number, kept.attempt)).await? {
+                return Ok(None);
+            }
+        }
+        // A mark shows no rot, so it counts only for an image that is not among those.
+        let mark = change.mark_on(change.target()).await?;
+        let is_whole = match kept.iter().any(|kept| mark.is_image_of(stamp, kept.attempt)) {
+            true => change.has_bytes_of_any(stamp, kept).await?,
+            false => change.owns_target().await?,
+        };
+        if is_whole || change.target_stamp().await?.is_none_or(|now| !now.is_same_file(stamp)) {
+            return Ok(None);
+        }
+        let shown = self.files.show(change.target());
+        Ok(Some(Status::Conflict.because(format!(
+            "{shown} does not have the bytes of any of them. Move it away, and the next restart puts \
+             the newest there. To carry on from it instead, run `sheaf import {shown} {file}`"
+        ))))
     }
 
     /// Fails if a file that is not Sheaf's own has the name of the flat `file`.
@@ -113,7 +145,7 @@ impl Folder {
 
     /// Whether the file at `path` has every byte of `kept`, which `reader` reads. Comparing it with the
     /// image would show nothing, since an edit in place changes both.
-    async fn has_bytes_of(
+    pub(super) async fn has_bytes_of(
         &self,
         path: &str,
         kept: &KeptCheckpoint,
@@ -127,9 +159,16 @@ impl Folder {
         tracing::info!("comparing {} with checkpoint {}", self.files.show(path), kept.number);
         let image = Image::new(reader.clone(), reader.manifest(&kept.root).await?);
         let file = self.files.open(path, OpenMode::Read).await.map_err(failed())?;
+        let is_source = path == object_path(&kept.root.dir, flat_image(kept.attempt));
         let (mut compared, mut step) = (0, FIRST_STEP);
         while compared < kept.size {
             let window = Window::read(&image, ByteRange::new(compared, kept.size)).await?;
+            // A job that is leaving waits for as long as this gets on.
+            self.stuck.note_answer();
+            // Those very bytes have just passed their checksums, and there is no hole among them.
+            if is_source && window.extents.bytes() == window.end - compared {
+                compared = window.end;
+            }
             while compared < window.end {
                 // A sparse file may have far more bytes than could ever be read.
                 let mut held = window.extents.within(ByteRange::new(compared, window.end));
@@ -576,7 +615,7 @@ impl Change {
     }
 
     /// Whether the flat file, which has this `stamp`, has every byte of one of the `kept`.
-    async fn has_bytes_of_any(
+    pub(super) async fn has_bytes_of_any(
         &self,
         stamp: Stamp,
         kept: &[KeptCheckpoint],

@@ -70,6 +70,11 @@ impl Folder {
         self.failed_renewals.lock().insert(run, FailedRenewals { refusal, first, last: now });
     }
 
+    /// Notes that the lease of `run` has been renewed. A later failure is another outage, however soon it comes.
+    pub fn note_renewal(&self, run: RunId) {
+        self.failed_renewals.lock().remove(&run);
+    }
+
     /// Whether the renewals of `run` have been failing for longer than a job must survive.
     pub fn keeps_failing(&self, run: RunId) -> bool {
         let now = self.host.now();

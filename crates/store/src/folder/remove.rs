@@ -13,15 +13,17 @@ use sheaf_core::folder::{
     DESCRIPTION, Description, Format, Found, Ticket, keep_note, parse_keep_note,
 };
 use sheaf_core::records::{File, KeptCheckpoint, changed_during_removal};
-use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status};
+use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
 use sheaf_net::Step;
 
 use super::Folder;
+use super::afresh::TRIES_AGAINST_TIDYING;
 use super::change::{Change, prepared_tickets};
 use super::checkpoints::numbers_in;
 use super::flat::Commit;
 use super::inherited::read_through;
 use super::objects::for_all;
+use super::runs::Verdict;
 
 fn turn_lost() -> SheafError {
     Status::Unavailable.because("another job has changed the file meanwhile")
@@ -53,7 +55,8 @@ impl Folder {
         };
         // A command that can be refused at a glance makes nothing beside the checkpoints.
         let goal = OptionFuture::from(after.map(|number| look.open_whole(number))).await;
-        let goal = goal.transpose().map_err(blame_change)?;
+        let goal =
+            look.unless_changed(after, seen, goal.transpose()).await.map_err(blame_change)?;
         let remove = async |change: Change| match &goal {
             Some(goal) => change.go_back_to(goal, seen).await.map_err(blame_change),
             None => change.remove_all(seen).await,
@@ -64,14 +67,16 @@ impl Folder {
             self.files.remove_dir(&home).await.ok();
         }
         self.refill_reserve().await;
-        removed
+        look.unless_changed(after, seen, removed).await
     }
 
-    /// As [`Self::catch_up`], in the background.
+    /// As [`Self::catch_up`], in the background. A job that leaves [waits](Self::finish_expiries) for it.
     pub fn catch_up_soon(&self, file: &FileName, newest: &KeptCheckpoint) {
         let (folder, file, newest) = (self.clone(), file.clone(), newest.clone());
+        self.promised_chores.update(|count| *count += 1);
         self.in_background(async move {
             folder.catch_up(&file, &newest).await;
+            folder.promised_chores.update(|count| *count -= 1);
             Ok(())
         });
     }
@@ -79,28 +84,55 @@ impl Folder {
     /// Makes the `newest` checkpoint of a flat `file` its ordinary file, if something has come between
     /// the two: a power cut, a `sheaf rm` that died, or the deletion of `.work`.
     pub async fn catch_up(&self, file: &FileName, newest: &KeptCheckpoint) {
-        if let Err(why) = self.try_catch_up(file, newest).await {
+        if let Err(why) = self.try_catch_up(file, newest.number, newest.attempt).await {
             tracing::info!("{file} is left as it is until its next save: {why}");
         }
     }
 
+    /// Passes on the `verdict` that somebody other than its coordinator has found for the save `id`. A
+    /// staged image that was deleted looks as if it had been renamed, so a success needs a look at `file`.
+    pub(super) async fn with_flat_file(
+        &self,
+        file: &FileName,
+        id: AttemptId,
+        verdict: Verdict,
+    ) -> Verdict {
+        let Verdict::Decided(Ok(report)) = &verdict else { return verdict };
+        // Whoever has deleted the image may still be at it.
+        for _ in 0..TRIES_AGAINST_TIDYING {
+            if Box::pin(self.try_catch_up(file, report.checkpoint, id)).await == Ok(false) {
+                break;
+            }
+        }
+        verdict
+    }
+
+    /// Says whether `file` was behind the checkpoint that `attempt` has saved as `number`.
     async fn try_catch_up(
         &self,
         file: &FileName,
-        newest: &KeptCheckpoint,
-    ) -> Result<(), SheafError> {
-        let found = self.checkpoints(file)?.newest().await?.and_then(|it| it.description.ok());
-        let is_due = |it: &Description| {
-            it.policy.format == Format::Flat && it.checkpoint.attempt == newest.attempt
+        number: Checkpoint,
+        attempt: AttemptId,
+    ) -> Result<bool, SheafError> {
+        let look = self.no_change(file)?;
+        // A name comes first, since a checkpoint in segments must not wait for a stuck description.
+        if !self.exists(&look.image_of(number, attempt)).await? {
+            return Ok(false);
+        }
+        let found = look.checkpoints.newest().await?.and_then(|it| it.description.ok());
+        let is_due = |it: &&Description| {
+            it.policy.format == Format::Flat && it.checkpoint.attempt == attempt
         };
-        if !found.as_ref().is_some_and(is_due)
-            || !self.no_change(file)?.is_out_of_date(newest).await?
-        {
-            return Ok(());
+        let Some(Description { checkpoint: newest, .. }) = found.as_ref().filter(is_due) else {
+            return Ok(false);
+        };
+        if !look.is_out_of_date(newest).await? {
+            return Ok(false);
         }
         // A restart has only listed the names, and the file may be better than an image that is cut short.
-        self.checkpoints(file)?.check_files(newest).await?;
-        self.change_alone(file, async |change: Change| change.publish_again(newest).await).await
+        look.checkpoints.check_files(newest).await?;
+        self.change_alone(file, async |change: Change| change.publish_again(newest).await).await?;
+        Ok(true)
     }
 
     /// Does `work` as a change to `file` that belongs to no job.
@@ -137,7 +169,18 @@ impl Folder {
             change.clear_up().await?;
             result
         };
-        let result = carry_out.await;
+        // It may read all of a checkpoint, which can take hours.
+        let show_life = async {
+            loop {
+                self.host.sleep(timeouts::FOLDER_LONE_RENEWAL).await;
+                self.renew(attempt).await.ok();
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            result = carry_out => result,
+            never = show_life => never,
+        };
         self.forget_run(attempt.run).await.ok();
         result
     }
@@ -159,6 +202,20 @@ impl Change {
         Ok(is_due)
     }
 
+    /// Gives the `result` of a step in a removal. A checkpoint that expires while it is read seems damaged,
+    /// so in that case this gives the change as the cause.
+    async fn unless_changed<T>(
+        &self,
+        after: Option<Checkpoint>,
+        seen: &File,
+        result: Result<T, SheafError>,
+    ) -> Result<T, SheafError> {
+        if result.as_ref().is_err_and(|error| error.status == Status::Corrupt) {
+            self.is_removal_due(after, seen).await?;
+        }
+        result
+    }
+
     /// Fails if a job's save has the turn.
     async fn check_no_save_has_turn(&self) -> Result<(), SheafError> {
         let Some(holder) = self.folder.holder_in(self.work()).await? else { return Ok(()) };
@@ -169,7 +226,7 @@ impl Change {
     }
 
     /// Only a save is announced, and only in its own store.
-    async fn may_be_save(&self, other: Ticket) -> Result<bool, SheafError> {
+    pub(super) async fn may_be_save(&self, other: Ticket) -> Result<bool, SheafError> {
         Ok(!other.is_of_same_store(&self.checkpoints.file)
             || self.folder.is_announced(other).await?)
     }
@@ -306,18 +363,9 @@ impl Change {
 
     async fn publish_again(&self, newest: &KeptCheckpoint) -> Result<(), SheafError> {
         let busy = || Status::Conflict.because("another job is changing the file");
-        // A job that only reads must not abort one that saves.
-        let is_free = async || {
-            let holder = self.folder.holder_in(self.work()).await?;
-            let prepared = self.folder.list(self.work()).await?;
-            let undecided = prepared_tickets(&prepared).find(|ticket| Some(*ticket) == holder);
-            let Some(holder) = undecided else { return Ok(()) };
-            // A `sheaf rm` that has had its time is dead, or will try again.
-            if self.may_be_save(holder).await? { Err(busy()) } else { Ok(()) }
-        };
-        is_free().await?;
         self.stage_checkpoint(newest).await?;
-        self.take_turn(&is_free).await?;
+        // A save that has the turn is only put aside, so a job that reads fails none.
+        self.take_turn(|| ready(Ok(()))).await?;
         let found = self.checkpoints.newest().await?.as_ref().map(Found::identity);
         if found != Some((newest.number, Some(newest.attempt))) {
             return Err(busy());

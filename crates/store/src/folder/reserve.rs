@@ -8,12 +8,13 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_core::codec::scramble;
 use sheaf_core::folder::RESERVE_DIR;
 use sheaf_core::{SheafError, Status};
 
 use super::Folder;
-use super::objects::for_all;
+use super::objects::AT_ONCE;
 
 const FILES: usize = 80;
 /// Room for a few directories and records. Whoever has filled the file system may take what is left.
@@ -136,6 +137,8 @@ impl Folder {
             written.map_err(self.cannot("write", &path))
         };
         let names = (0..FILES).map(|number| number.to_string());
-        for_all(names.filter(|name| !present.contains(name)), create).await.ok();
+        let missing = Vec::from_iter(names.filter(|name| !present.contains(name)));
+        // All the futures together would be too large a block to ask for in a way that cannot fail.
+        stream::iter(missing).map(create).buffered(AT_ONCE).try_collect::<()>().await.ok();
     }
 }

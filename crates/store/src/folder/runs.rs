@@ -11,7 +11,7 @@
 //! | in `.sheaf/runs/RUN/` | |
 //! | --- | --- |
 //! | `CALL` | the slot of a call |
-//! | `CALL.NONCE` | the result of a save |
+//! | `CALL.NONCE` | the result of a save, or the next `NONCE` if it was [resumed](super::aside) |
 //! | `CALL.NONCE.why` | why a save was aborted, if no rival was the cause |
 //! | `CALL.stop` | that a save to a draft must begin no further try at revising it |
 //! | `CALL.refused` | whether the call was [refused](super::refusal) for want of any other record |
@@ -41,6 +41,8 @@ use super::spare::Spare;
 use super::{Folder, StoredDraft};
 
 const LOST: &str = "lost";
+/// Why a run is lost if a slot that can only hold an outcome says that its save goes on.
+const UNSETTLED: &str = "a record in the run's directory in .sheaf/runs is damaged";
 pub const ALIVE: &str = "alive-";
 pub const SUSPECTED: &str = "suspected-";
 
@@ -51,6 +53,8 @@ pub enum Verdict {
     Decided(Outcome),
     /// With the loss of its run, for this reason.
     Lost(String),
+    /// Not yet. The save was [put aside](super::aside), and goes on under the ticket with this nonce.
+    Resumed(u64),
 }
 
 impl Verdict {
@@ -58,6 +62,7 @@ impl Verdict {
         match self {
             Self::Decided(outcome) => outcome,
             Self::Lost(reason) => Err(Status::PeerLost.because(reason)),
+            Self::Resumed(_) => Err(Status::PeerLost.because(UNSETTLED)),
         }
     }
 
@@ -88,9 +93,9 @@ pub(super) trait Record: Clone + Serialize + DeserializeOwned + From<Verdict> {
     /// Its error, if it is the record of a call that has failed.
     fn error_mut(&mut self) -> Option<&mut SheafError>;
 
-    /// The file whose save it announces. Only those may read it who can get to that file.
-    fn announced_file(&self) -> Option<&FileName> {
-        None
+    /// Whether it has the name of a file. Only its own job reads such a record, and no other user may.
+    fn names_a_file(&self) -> bool {
+        false
     }
 }
 
@@ -102,11 +107,8 @@ impl Record for Slot {
         }
     }
 
-    fn announced_file(&self) -> Option<&FileName> {
-        match self {
-            Self::Saving(file, _) => Some(file),
-            _ => None,
-        }
+    fn names_a_file(&self) -> bool {
+        matches!(self, Self::Saving(..))
     }
 }
 
@@ -138,7 +140,7 @@ fn given_up(id: AttemptId) -> SheafError {
     Status::PeerLost.because(format!("attempt {id} was given up"))
 }
 
-fn result_path(ticket: Ticket) -> String {
+pub(super) fn result_path(ticket: Ticket) -> String {
     format!("{}.{:016x}", slot_path(ticket.attempt), ticket.nonce)
 }
 
@@ -207,6 +209,7 @@ impl Folder {
     pub async fn forget_run(&self, run: RunId) -> Result<(), SheafError> {
         self.lone_runs.lock().remove(&run);
         self.committing.lock().remove(&run);
+        self.entered_saves.lock().remove(&run);
         self.failed_renewals.lock().remove(&run);
         self.remove_tree(&run_dir(run)).await
     }
@@ -303,6 +306,7 @@ impl Folder {
             match self.end_call(id, Verdict::Lost(reason.to_owned())).await {
                 Verdict::Decided(outcome) => outcomes.decided = Some((id.call, outcome)),
                 Verdict::Lost(reason) => outcomes.lost = Some(reason),
+                Verdict::Resumed(_) => outcomes.lost = Some(UNSETTLED.into()),
             }
             id.call.0 += 1;
         }
@@ -341,15 +345,19 @@ impl Folder {
             self.fill_with_spare(&path, id.run, verdict, error).await
         };
         match fill.await? {
-            None => Ok(Verdict::forgotten()),
-            Some(Slot::Ended(verdict)) => Ok(verdict),
-            Some(Slot::Saving(file, nonce)) => {
+            None => self.unless_committed(id, Verdict::forgotten()).await,
+            Some(Slot::Ended(verdict)) => self.unless_committed(id, verdict).await,
+            Some(Slot::Saving(file, mut nonce)) => loop {
                 let ticket = Ticket { attempt: id, nonce };
-                if let Some(verdict) = self.result_of(ticket).await? {
-                    return Ok(verdict);
-                }
-                self.change(&file, ticket)?.fail(verdict.clone()).await
-            }
+                let result = match self.result_of(ticket).await? {
+                    Some(recorded) => recorded,
+                    None => self.change(&file, ticket)?.fail(verdict.clone()).await?,
+                };
+                let Verdict::Resumed(next) = result else {
+                    return Ok(self.with_flat_file(&file, id, result).await);
+                };
+                nonce = next;
+            },
             Some(Slot::Revising(draft, since)) => {
                 self.settle_revision(id, draft, since, verdict.clone()).await
             }
@@ -411,8 +419,8 @@ impl Folder {
 
     /// Whether a save was [announced](Self::announce) for `ticket`, and its run still has that record.
     pub(super) async fn is_announced(&self, ticket: Ticket) -> Result<bool, SheafError> {
-        let bytes = self.read(&slot_path(ticket.attempt)).await?;
-        Ok(matches!(bytes.map(|bytes| decode(&bytes)), Some(Ok(Slot::Saving(..)))))
+        // Another user cannot read the slot, and no other change has one.
+        self.exists(&slot_path(ticket.attempt)).await
     }
 
     /// The result of a save, if it has one.
@@ -546,11 +554,9 @@ impl Folder {
         slot: &str,
         record: T,
     ) -> Result<Option<Proposal<T>>, SheafError> {
-        let checkpoints = record.announced_file().map(|file| self.checkpoints(file)).transpose()?;
         let write = async || {
             let private = format!("{slot}-{:016x}", self.host.random());
-            let goal = checkpoints.as_ref().map(|checkpoints| &*checkpoints.dir);
-            let written = self.write_record(&private, slot, record.clone(), goal).await;
+            let written = self.write_record(&private, slot, record.clone()).await;
             let Err(error) = written else { return Ok(Some(private)) };
             if may_be_stale(&error) && !self.exists(sheaf_fs::parent_dir(slot)).await? {
                 return Ok(None);
@@ -561,21 +567,20 @@ impl Folder {
         Ok(private.map(|private| Proposal { record, private }))
     }
 
-    /// Writes a `record` for `slot` at `path`, closed like the directory `goal` if there is one.
+    /// Writes a `record` for `slot` at `path`.
     async fn write_record(
         &self,
         path: &str,
         slot: &str,
         mut record: impl Record,
-        goal: Option<&str>,
     ) -> io::Result<()> {
         let message = match record.error_mut() {
             Some(error) => Some(self.hide_message(slot, error).await?),
             None => None,
         };
-        let written = match goal {
-            Some(goal) => self.files.write_closed_like(path, goal, encode(&record)).await,
-            None => self.files.write_new(path, encode(&record)).await,
+        let written = match record.names_a_file() {
+            true => self.files.write_closed(path, encode(&record)).await,
+            false => self.files.write_new(path, encode(&record)).await,
         };
         if written.is_err() {
             // The next try may need the room.

@@ -31,6 +31,7 @@ use super::image::Sealing;
 use super::inherited::Inherited;
 use super::objects::{dirs_of, for_all};
 use super::runs::{Proposal, Verdict};
+use crate::GivenUp;
 
 /// A checkpoint that this process is building.
 pub struct Save {
@@ -46,8 +47,10 @@ pub struct Save {
 /// What one step leaves for a later one.
 #[derive(Default)]
 pub(super) struct Progress {
-    is_announced: bool,
+    pub is_announced: bool,
     pub sealing: Sealing,
+    /// Whether it should have been read back, and some of it has not answered. Nothing expires then.
+    pub is_unread: bool,
     /// Those who read in its directory, from before a flat image is made until it is sealed.
     pub readers: Option<Box<dyn Readers>>,
     /// Those of the private file that a flat image is to replace, from just before that image was made.
@@ -61,6 +64,11 @@ pub(super) struct Progress {
 fn base_lost(file: &FileName) -> SheafError {
     let why = format!("another job committed to {file}, or removed it, during this save");
     Status::Conflict.because(why)
+}
+
+/// Sites purge files, and people make mistakes. Before the commit, no checkpoint is damaged by that.
+fn vanished(error: SheafError) -> SheafError {
+    Status::Unavailable.because(error.message)
 }
 
 fn ended_by_another() -> SheafError {
@@ -156,8 +164,6 @@ impl Save {
         let own = |object: &ObjectId| object.attempt == self.change.ticket.attempt;
         let (lost, inherited): (BTreeSet<_>, BTreeSet<_>) =
             objects.difference(&present).copied().partition(own);
-        // Sites purge files, and people make mistakes. No checkpoint is damaged by that yet.
-        let vanished = |error: SheafError| Status::Unavailable.because(error.message);
         if !lost.is_empty() {
             folder.check_objects(&dir, &lost).await.map_err(vanished)?;
         }
@@ -177,11 +183,8 @@ impl Save {
 
     /// Removes what was written under the `revoked` epochs, to make room.
     pub async fn remove_revoked(&self, revoked: &BTreeSet<Epoch>) -> Result<(), SheafError> {
-        let (folder, dir, attempt) = (&self.change.folder, self.dir(), self.change.ticket.attempt);
-        let firsts = revoked.iter().map(|&epoch| ObjectId { attempt, epoch, serial: 0 });
-        let mut objects = folder.objects_in(&dir, &firsts.collect()).await?;
-        objects.retain(|object| object.attempt == attempt && revoked.contains(&object.epoch));
-        folder.remove_objects(&dir, objects.into_iter()).await
+        let given_up = GivenUp::grants(self.change.ticket.attempt, revoked.clone());
+        self.change.folder.remove_given_up(&self.dir(), &given_up).await
     }
 
     /// Writes the `description`, and makes every name in the directory durable.
@@ -261,7 +264,12 @@ impl Save {
         let Change { folder, checkpoints, .. } = &self.change;
         self.announce().await?;
         self.change.take_turn(|| self.check_base()).await?;
-        let ((), names) = try_join(self.check_base(), folder.list(self.change.work())).await?;
+        let names = folder.list(self.change.work());
+        let (checked, kept) =
+            join(try_join(self.check_base(), names), self.check_kept(description)).await;
+        // A rival that has taken the base has taken the files too.
+        let ((), names) = checked?;
+        kept?;
         let rivals = prepared_tickets(&names).filter(|ticket| *ticket != self.change.ticket);
         self.progress.lock().rivals = rivals.collect();
         if description.policy.format == Format::Flat {
@@ -279,6 +287,12 @@ impl Save {
         let target = checkpoints.dir_of(description.checkpoint.number);
         folder.note_may_commit(self.change.ticket.attempt);
         folder.files.rename(&self.dir(), &target).await.map_err(folder.cannot("make", &target))
+    }
+
+    /// Fails if a file that the `description` names has gone since it was [gathered](Self::gather).
+    async fn check_kept(&self, description: &Description) -> Result<(), SheafError> {
+        let objects = description.objects.keys().copied().collect();
+        self.change.folder.check_objects(&self.dir(), &objects).await.map_err(vanished)
     }
 
     /// Fails if the save can no longer commit, because its base is not the newest checkpoint.
@@ -306,7 +320,9 @@ impl Save {
             return Ok(None);
         }
         // Whoever has aborted it may have died before it recorded why.
-        let recorded = folder.result_of(*ticket).await?.and_then(|it| it.into_outcome().err());
+        let recorded = folder.result_of(*ticket).await?;
+        let recorded = recorded.filter(|it| !matches!(it, Verdict::Resumed(_)));
+        let recorded = recorded.and_then(|it| it.into_outcome().err());
         Ok(Some(recorded.unwrap_or_else(ended_by_another)))
     }
 
@@ -320,10 +336,19 @@ impl Save {
             completed => completed.map(Ok),
         };
         self.change.checkpoints.remember(description);
-        let plan = self.change.plan_expiry(description, self.options);
+        let is_unread = self.progress.lock().is_unread;
+        let plan = async {
+            match is_unread {
+                true => Due::Now(Ok(Vec::new())),
+                false => self.change.plan_expiry(description, self.options).await,
+            }
+        };
         let (completed, expiry) = join(folder.persist(&complete), plan).await;
         if let Err(undone) = completed {
             return self.give_up(undone).await;
+        }
+        if format == Format::Flat {
+            Box::pin(self.ensure_published(&description.checkpoint)).await;
         }
         // Only now is the new checkpoint durable, and a flat file no longer one of the old.
         let late_expiry = match expiry {

@@ -25,7 +25,7 @@ impl Spare {
     pub fn instead_of(verdict: &Verdict) -> Self {
         match verdict {
             Verdict::Decided(_) => Self::NoRoom,
-            Verdict::Lost(_) => Self::Lost,
+            Verdict::Lost(_) | Verdict::Resumed(_) => Self::Lost,
         }
     }
 

@@ -15,37 +15,76 @@
 //! No call can be taken back, so each that is stuck keeps a thread. An old file is therefore not asked again
 //! until it has answered, and new ones are made less and less often.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use sheaf_core::folder::Outline;
 use sheaf_core::{SheafError, timeouts};
+use sheaf_net::Watched;
 
 use super::Folder;
+use super::outlines::Outlines;
 
 /// So many files are begun at even intervals. From then on each interval is twice the last.
 const PROMPT_TRIES: u32 = 4;
 
+/// An old file has not answered in time. That shows it to be neither absent nor damaged, and it may say
+/// anything. So this can put a deletion off, and must never be what allows one.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Late;
+
+#[derive(Clone, Copy)]
+enum Look {
+    Awaited,
+    GivenUp { since: Duration },
+}
+
+/// Keeps other looks away from its `subject`, since each that is stuck keeps a thread.
+struct Looking {
+    stuck: Arc<Stuck>,
+    subject: String,
+}
+
+impl Looking {
+    fn end_late(self, took: Duration) {
+        if took <= timeouts::FOLDER_SLOWEST_LOOK {
+            *self.stuck.slow_look.lock() = took;
+        }
+    }
+}
+
+impl Drop for Looking {
+    fn drop(&mut self) {
+        self.stuck.looks.update(|looks| looks.remove(&self.subject));
+    }
+}
+
 /// What one process knows that helps it past a stuck target.
 #[derive(Default)]
 pub(super) struct Stuck {
-    /// What the looks that were given up, and have yet to end, are looking at.
-    silent: Mutex<BTreeSet<String>>,
+    /// The looks that have yet to end, by what they are looking at.
+    looks: Watched<BTreeMap<String, Look>>,
+    /// How long the last took that was given up, and turned out to be only slow.
+    slow_look: Mutex<Duration>,
     /// How often an old file has answered. This tells a long look from one that is stuck.
     answers: AtomicU64,
-    /// For each `FILE.sheaf`, the outline of the checkpoint that was last found or made to be its newest.
-    /// Lustre keeps no marks unless it is mounted with `user_xattr`.
-    pub outlines: Mutex<BTreeMap<String, Outline>>,
+    pub outlines: Outlines,
 }
 
 impl Stuck {
     pub fn note_answer(&self) {
         self.answers.fetch_add(1, Relaxed);
+    }
+
+    /// At least `patience`, and enough for a storage target that has been slow, but has answered.
+    pub fn allowing_for_slowness(&self, patience: Duration) -> Duration {
+        (*self.slow_look.lock() * 2).min(timeouts::FOLDER_SLOWEST_LOOK).max(patience)
     }
 }
 
@@ -104,30 +143,55 @@ impl Folder {
     }
 
     /// Gives what a `look` at old files finds, unless none of them answers for as long as `patience`.
-    /// `subject` names those files. While an earlier look at them is stuck, this gives up at once.
+    /// `subject` names those files. If an earlier look at them is still silent, its time counts too.
     pub(super) async fn unless_stuck<T: 'static>(
         &self,
         subject: String,
         patience: Duration,
         look: impl Future<Output = T> + Send + 'static,
-    ) -> Option<T> {
-        if self.stuck.silent.lock().contains(&subject) {
-            return None;
-        }
+    ) -> Result<T, Late> {
+        let looking = self.begin_look(subject, patience).await?;
+        let since = self.host.now();
         let mut look = look.boxed();
         tokio::select! {
             biased;
-            found = &mut look => return Some(found),
+            found = &mut look => return Ok(found),
             () = self.until_silent(patience) => {}
         }
-        if self.stuck.silent.lock().insert(subject.clone()) {
-            let shown = self.files.show(&subject);
-            tracing::warn!("going on without {shown}, whose storage target may be stuck");
-            let stuck = self.stuck.clone();
-            let wait = look.map(move |_| _ = stuck.silent.lock().remove(&subject));
-            self.host.spawn(wait.boxed());
+        let shown = self.files.show(&looking.subject);
+        tracing::warn!("going on without {shown}, whose storage target may be stuck");
+        self.stuck
+            .looks
+            .update(|looks| looks.insert(looking.subject.clone(), Look::GivenUp { since }));
+        let host = self.host.clone();
+        self.host.spawn(look.map(move |_| looking.end_late(host.now() - since)).boxed());
+        Err(Late)
+    }
+
+    /// Waits for the end of any other look at `subject`. That one's answer may be out of date by now.
+    async fn begin_look(&self, subject: String, patience: Duration) -> Result<Looking, Late> {
+        let try_begin = |looks: &mut BTreeMap<String, Look>| {
+            let other = looks.get(&subject).copied();
+            looks.entry(subject.clone()).or_insert(Look::Awaited);
+            other
+        };
+        while let Some(other) = self.stuck.looks.update(try_begin) {
+            let run_out = async {
+                match other {
+                    Look::Awaited => self.until_silent(patience).await,
+                    Look::GivenUp { since } => {
+                        let left = (since + patience).checked_sub(self.host.now());
+                        OptionFuture::from(left.map(|left| self.host.sleep(left))).await;
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                () = self.stuck.looks.wait_until(|looks| !looks.contains_key(&subject)) => {}
+                () = run_out => return Err(Late),
+            }
         }
-        None
+        Ok(Looking { stuck: self.stuck.clone(), subject })
     }
 
     /// As [`Self::read`], for a file on which only room or time rests. One that is stuck counts as absent.
@@ -138,8 +202,8 @@ impl Folder {
         let (folder, own_path) = (self.clone(), path.clone());
         let read = async move { folder.read(&own_path).await };
         match self.unless_stuck(path.clone(), timeouts::FOLDER_LATE_CALL, read).await {
-            Some(found) => found,
-            None => self.exists(&path).await.map(|_| None),
+            Ok(found) => found,
+            Err(Late) => self.exists(&path).await.map(|_| None),
         }
     }
 

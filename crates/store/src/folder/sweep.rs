@@ -15,11 +15,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use sheaf_core::folder::{DRAFTS_DIR, RUNS_DIR, Ticket, file_path, parse_run, run_dir};
+use sheaf_core::folder::{
+    CHANGING_DIR, DRAFTS, DRAFTS_DIR, OLD_WORK_DIR, RUNS_DIR, Ticket, file_path, parse_run, run_dir,
+};
 use sheaf_core::last_seen::{LastSeen, Liveness};
 use sheaf_core::{FileName, RunId, SheafError, Status, timeouts};
 
 use super::change::prepared_tickets;
+use super::hints::{Hinted, Search};
 use super::objects::for_all;
 use super::runs::{ALIVE, SUSPECTED, Verdict};
 use super::work::Work;
@@ -60,6 +63,22 @@ fn is_obstructed(error: &SheafError) -> bool {
     matches!(error.status, Status::Invalid | Status::Corrupt)
 }
 
+/// What another user's job has left may not be this one's to remove.
+fn tolerate<T: Default>(result: Result<T, SheafError>) -> Result<T, SheafError> {
+    match result {
+        Err(error) if matches!(error.status, Status::Denied | Status::NoSpace) => Ok(T::default()),
+        result => result,
+    }
+}
+
+/// As [`tolerate`]. What is in the way to one file's work concerns no other file.
+fn tolerate_in_work<T: Default>(result: Result<T, SheafError>) -> Result<T, SheafError> {
+    match result {
+        Err(error) if is_obstructed(&error) => Ok(T::default()),
+        result => tolerate(result),
+    }
+}
+
 /// Ends those of the `drafts` whose runs are all `silent`.
 async fn end_silent(drafts: &[StoredDraft], silent: &BTreeSet<RunId>) -> Result<(), SheafError> {
     for draft in drafts {
@@ -87,17 +106,9 @@ impl Folder {
 
     /// Frees some of what dead jobs have left, and notes which runs look dead.
     pub async fn sweep(&self) -> Result<(), SheafError> {
-        // What another user's job has left may not be this one's to remove.
-        let tolerate = |result: Result<(), SheafError>| match result {
-            Err(error) if matches!(error.status, Status::Denied | Status::NoSpace) => Ok(()),
-            result => result,
-        };
-        for work in self.some_work().await? {
-            match self.sweep_work_and_hint(&work).await {
-                // This concerns no other file.
-                Err(error) if is_obstructed(&error) => {}
-                swept => tolerate(swept)?,
-            }
+        self.sweep_hinted().await?;
+        for name in self.some_of(OLD_WORK_DIR).await? {
+            tolerate_in_work(self.sweep_work(&Work::of_earlier_version(&name)).await)?;
         }
         for name in self.some_of(DRAFTS_DIR).await? {
             // A record that cannot be read must not keep the rest from being swept.
@@ -137,16 +148,42 @@ impl Folder {
         Ok(names)
     }
 
-    pub(super) async fn some_of(&self, dir: &str) -> Result<Vec<String>, SheafError> {
+    async fn some_of(&self, dir: &str) -> Result<Vec<String>, SheafError> {
         let mut names = self.shuffled(dir).await?;
         names.truncate(MOST_VISITED);
         Ok(names)
     }
 
-    async fn sweep_work_and_hint(&self, work: &Work) -> Result<(), SheafError> {
-        self.sweep_work(work).await?;
-        let Some(file) = &work.file else { return Ok(()) };
-        self.checkpoints(file)?.drop_needless_hint().await
+    /// Only the hints that stay count toward the limit, or a model that gives each file a new name would
+    /// pile them up faster than they are found.
+    async fn sweep_hinted(&self) -> Result<(), SheafError> {
+        let mut search = Search::new(self);
+        let mut staying = 0;
+        for names in self.shuffled(CHANGING_DIR).await?.chunks(MOST_VISITED) {
+            for (name, hinted) in names.iter().zip(search.follow(names).await?) {
+                let is_removed = tolerate_in_work(self.sweep_by_hint(name, hinted).await)?;
+                staying += usize::from(!is_removed);
+            }
+            if staying >= MOST_VISITED {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Says whether the hint of this `name` was needless, and has been removed.
+    async fn sweep_by_hint(&self, name: &str, hinted: Hinted) -> Result<bool, SheafError> {
+        match hinted {
+            Hinted::File(file) => {
+                self.sweep_work(&Work::of(&file)).await?;
+                self.checkpoints(&file)?.drop_needless_hint().await
+            }
+            // If its file has been made anew just now, the next change to that leaves another.
+            Hinted::Nothing => {
+                Ok(self.files.remove(&format!("{CHANGING_DIR}/{name}")).await.is_ok())
+            }
+            Hinted::Closed | Hinted::Unread => Ok(false),
+        }
     }
 
     /// Frees what dead jobs have left in `work`.
@@ -170,6 +207,10 @@ impl Folder {
             && is_dead(holder).await?
         {
             self.overtake_in(work, holder, ended_in_silence(holder, "for twenty minutes")).await?;
+        }
+        if names.iter().any(|name| name == DRAFTS) {
+            // A record that cannot be read must not keep the rest from being freed.
+            self.sweep_drafts_in(work).await.ok();
         }
         self.clear_out(work).await?;
         self.remove_if_idle(dir).await;
@@ -293,6 +334,8 @@ impl Folder {
         let silent = self.silent_during(runs, lease / 3).await?;
         end_silent(&suspects, &silent).await?;
         self.finish_chores().await;
+        // The drafts have kept the removal from doing this.
+        self.files.remove_dir(&self.checkpoints(file)?.dir).await.ok();
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! Writing one segment to a folder: to a file of its own, or into the image of a flat checkpoint.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -18,16 +18,16 @@ use tokio::sync::OnceCell;
 use super::Folder;
 use super::afresh::may_be_stale;
 use super::image::unsealed_path;
-use crate::SegmentWriter;
+use crate::{Progress, SegmentWriter, WriteOptions};
 
 /// Checksums in a stripe. A small read fetches one block, and a block takes four bytes of index.
-const BLOCKS_PER_STRIPE: u64 = 16;
+pub(super) const BLOCKS_PER_STRIPE: u64 = 16;
 /// Pages in a stripe. Each blob starts on a page of its own, so that it can be written directly.
 const PAGES_PER_STRIPE: u64 = 256;
 /// A node runs six tasks, so this keeps all its windows busy.
 const WINDOWS_ON_TRUST: usize = 2;
 
-struct FolderWriter {
+pub(crate) struct FolderWriter {
     folder: Folder,
     dir: String,
     /// The file that no other writer has. In a flat checkpoint it holds only the index.
@@ -38,6 +38,7 @@ struct FolderWriter {
     image: Option<LazyFile>,
     /// See [`OpenFile::write_or_abandon`]. Never so if there is an image, which outlives its writers.
     may_abandon: bool,
+    progress: Progress,
 }
 
 /// A file that is opened when it is first written to.
@@ -49,6 +50,8 @@ struct LazyFile {
     written: AtomicU64,
     /// The end of the last blob that has an offset. With the padding, this is more than was written.
     length: AtomicU64,
+    /// A sync that has failed may have dropped the bytes, and another would not say so.
+    failed_sync: OnceLock<SheafError>,
 }
 
 impl LazyFile {
@@ -60,6 +63,7 @@ impl LazyFile {
             file: OnceCell::new(),
             written: AtomicU64::new(0),
             length: AtomicU64::new(0),
+            failed_sync: OnceLock::new(),
         }
     }
 }
@@ -75,16 +79,14 @@ pub(super) fn as_write_error(error: SheafError) -> SheafError {
 impl Folder {
     /// A writer of `object`, in the directory of a save that has [begun](Self::begin_save).
     pub fn writer(&self, dir: &str, object: ObjectId, format: Format) -> Arc<dyn SegmentWriter> {
-        self.new_writer(dir, object, format, false)
+        self.new_writer(object, WriteOptions { dir: dir.into(), format, ..WriteOptions::default() })
     }
 
     pub(crate) fn new_writer(
         &self,
-        dir: &str,
         object: ObjectId,
-        format: Format,
-        may_abandon: bool,
-    ) -> Arc<dyn SegmentWriter> {
+        WriteOptions { ref dir, format, may_abandon, progress, .. }: WriteOptions,
+    ) -> Arc<FolderWriter> {
         let unsealed = unsealed_path(dir, object.attempt);
         let image = LazyFile::new(flat_image(object.attempt), unsealed, OpenMode::Write);
         Arc::new(FolderWriter {
@@ -94,6 +96,7 @@ impl Folder {
             end: AtomicU64::new(0),
             image: (format == Format::Flat).then_some(image),
             may_abandon: may_abandon && format == Format::Segments,
+            progress,
         })
     }
 
@@ -106,6 +109,24 @@ impl Folder {
 }
 
 impl FolderWriter {
+    /// Gives this writer back once its file has stored a page, which no index will name. That does not
+    /// count as a waiting call, since the task need not begin again for it.
+    pub(crate) async fn tried(self: Arc<Self>) -> Result<Arc<dyn SegmentWriter>, SheafError> {
+        let LazyFile { path, file, .. } = &self.own;
+        let file = file.get_or_try_init(|| self.open(&self.own, path)).await?;
+        let offset = self.end.fetch_add(self.page(), Relaxed);
+        let store = async {
+            file.write_or_abandon(offset, vec![0; self.page() as usize].into()).await?;
+            file.sync_or_abandon().await
+        };
+        store.await.map_err(self.folder.files.error("write", path)).map_err(as_write_error)?;
+        Ok(self)
+    }
+
+    fn page(&self) -> u64 {
+        (self.folder.stripe / PAGES_PER_STRIPE).max(1)
+    }
+
     async fn open(&self, target: &LazyFile, path: &str) -> Result<Arc<dyn OpenFile>, SheafError> {
         let files = &self.folder.files;
         let mut opened = files.open(path, target.mode).await;
@@ -133,6 +154,7 @@ impl FolderWriter {
         };
         written.map_err(files.error("write", path)).map_err(as_write_error)?;
         target.written.fetch_add(blob.length(), Relaxed);
+        self.progress.note_stored(blob.length());
         if let Some(offset) = offset {
             target.length.fetch_max(offset + blob.length(), Relaxed);
         }
@@ -147,7 +169,12 @@ impl FolderWriter {
         if !self.folder.host.has_bug(InjectedBug::UnsyncedFiles) {
             let _waiting = self.folder.note_waiting(target.object);
             let sync = if self.may_abandon { file.sync_or_abandon() } else { file.sync() };
-            sync.await.map_err(self.folder.files.error("sync", path)).map_err(as_write_error)?;
+            if let Err(error) = sync.await.map_err(self.folder.files.error("sync", path)) {
+                target.failed_sync.get_or_init(|| as_write_error(error));
+            }
+        }
+        if let Some(error) = target.failed_sync.get() {
+            return Err(error.clone());
         }
         // A shorter file is taken to be cut short, so no part of a blob may lie beyond this.
         let least_length = target.length.load(Relaxed).max(target.written.load(Relaxed));
@@ -162,8 +189,8 @@ impl SegmentWriter for FolderWriter {
     }
 
     async fn put(&self, bytes: Bytes) -> Result<Blob, SheafError> {
-        let (length, page) = (bytes.len() as u64, (self.folder.stripe / PAGES_PER_STRIPE).max(1));
-        let offset = self.end.fetch_add(length.next_multiple_of(page), Relaxed);
+        let length = bytes.len() as u64;
+        let offset = self.end.fetch_add(length.next_multiple_of(self.page()), Relaxed);
         let place = [ByteRange::at(offset, length)].into_iter().collect();
         self.write(&self.own, place, Some(offset), bytes).await
     }

@@ -1,6 +1,7 @@
 //! The backend of storage servers: one process's links to them, and the requests that go to many of
 //! them at once.
 
+mod discard;
 mod pace;
 mod parity;
 mod placing;
@@ -19,14 +20,14 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use sheaf_core::catalog_log::{LogPosition, Policy};
+use sheaf_core::catalog_log::{LogPosition, Policy, Replication};
 use sheaf_core::cluster::ServerConfig;
 use sheaf_core::durable::UnconfirmedParts;
 use sheaf_core::image::Part;
 use sheaf_core::message::Request;
 use sheaf_core::message::server::{
-    Confirm, Confirmation, CopyPosition, ExpectServer, Fence, FindServer, Health, LocateCopy,
-    MAX_BATCH, PartErrors, Probe, Replicate, Scrub, Seal, ServerError, Testify,
+    Confirm, Confirmation, CopyPosition, ExpectServer, Fence, Health, LocateCopy, MAX_BATCH,
+    PartErrors, Probe, Replicate, Scrub, Seal, ServerError, Testify,
 };
 use sheaf_core::numbers::Confirmers;
 use sheaf_core::placement::Placement;
@@ -148,7 +149,7 @@ impl Servers {
     pub fn supply(&self) -> Supply {
         let parity = usize::from(self.cluster.parity);
         let in_service = || self.cluster.in_service().map(|server| server.id);
-        let is_out = |id| self.is_out(id);
+        let is_out = |id| self.is_out(id) || self.peers[&id].reports_failed_disk();
         let is_out_or_lags = |id| is_out(id) || self.peers[&id].pace().lags();
         // If no server is quick, it may be this process that is slow.
         let is_any_quick = !in_service().all(is_out_or_lags);
@@ -169,9 +170,7 @@ impl Servers {
         } else if self.domains(is_out_or_crawls) > parity {
             Supply::Short
         } else if is_any_quick && cannot_save_without(&is_out_or_lags) {
-            // A slow server earns a save many more tries. They are in vain if it cannot make up a quorum.
-            let takes_nothing = |id| is_out(id) || self.peers[&id].reports_failed_disk();
-            if cannot_save_without(&takes_nothing) { Supply::TooFew } else { Supply::Lagging }
+            Supply::Lagging
         } else {
             Supply::Enough
         }
@@ -259,27 +258,9 @@ impl Servers {
         positions
     }
 
-    /// Where the cluster files have `server`, of the servers that answer within `limit` and list it.
-    pub async fn listings_of(
-        &self,
-        server: ServerId,
-        limit: Duration,
-    ) -> BTreeMap<ServerId, String> {
-        let mut listings = BTreeMap::new();
-        let note = |id, address: Option<String>| {
-            listings.extend(address.map(|address| (id, address)));
-            false
-        };
-        self.host.timeout(limit, self.ask_all(FindServer(server), note)).await;
-        listings
-    }
-
     /// Has the servers copy the catalog, until it is durable or all that can have. Once `limit` has
     /// passed, the `needed` copies will do. They are counted by the catalog's `policy`, and the
     /// servers that are `given_up` count as having them.
-    ///
-    /// Also gives the positions of the servers that have gone further and, without a quorum, of
-    /// those that answer but did not confirm.
     pub async fn replicate(
         &self,
         request: Replicate,
@@ -287,7 +268,7 @@ impl Servers {
         given_up: &BTreeSet<ServerId>,
         needed: Copies,
         limit: Duration,
-    ) -> (Copies, Vec<LogPosition>) {
+    ) -> Replication {
         let quorums = policy.quorums();
         let mut holders = given_up.clone();
         let copies = Watched::new(Copies::Few);
@@ -295,7 +276,7 @@ impl Servers {
         let note = |server, reply: Result<LogPosition, ServerError>| {
             self.note_disk(server, matches!(reply, Err(ServerError::DiskFailed(_))));
             if let Ok(reached) = reply {
-                further.extend((reached != asked).then_some(reached));
+                further.extend((reached != asked).then_some((server, reached)));
                 holders.insert(server);
                 copies.update(|copies| *copies = quorums.copies(&holders));
             }
@@ -312,10 +293,13 @@ impl Servers {
             .servers()
             .into_iter()
             .filter(|id| copies < Copies::Quorum && !holders.contains(id) && !self.is_down(*id));
-        let position =
-            async |id| Some(self.host.timeout(limit / 2, self.ask(id, Probe)).await??.position);
+        let position = async |id| {
+            Some((id, self.host.timeout(limit / 2, self.ask(id, Probe)).await??.position))
+        };
         let positions: Vec<_> = behind.map(position).collect();
-        (copies, join_all(positions).await.into_iter().flatten().chain(further).collect())
+        let others = join_all(positions).await.into_iter().flatten().chain(further).collect();
+        let moved = self.cluster.servers.iter().filter(|it| !policy.has_at(it.id, &it.address));
+        Replication { copies, holders, others, elsewhere: moved.map(|it| it.id).collect() }
     }
 
     /// Whether enough servers are up to make a change of the catalog durable. They are asked only
@@ -337,10 +321,11 @@ impl Servers {
     }
 
     /// Tells the servers of a fence that the catalog already has. When this returns, each has
-    /// heard, or has stopped, or can no longer trust what it read in the catalog before.
+    /// heard, or can no longer trust what it read in the catalog before.
     pub async fn fence(&self, attempt: AttemptId, epochs: BTreeSet<Epoch>) {
         let fence = Fence { attempt, epochs };
-        let told = join_all(self.peers.values().map(|peer| peer.call(&fence)));
+        // No error shows that a server has stopped: one whose connections are reset or refused may still take writes.
+        let told = join_all(self.peers.values().map(|peer| peer.call_until_answered(&fence)));
         self.host.timeout(timeouts::fence_lease(&self.cluster), told).await;
     }
 
@@ -379,8 +364,8 @@ impl Servers {
         spent: Duration,
     ) -> (UnconfirmedParts, Confirmers) {
         let confirmers = Mutex::new(Confirmers::new());
-        let note = |server, Confirmation { address, refused }| {
-            confirmers.lock().insert((server, address));
+        let note = |server, Confirmation { identity, refused }| {
+            confirmers.lock().insert((server, identity));
             refused
         };
         let unconfirmed = self.check(parts, Confirm, note, spent).await;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
+use sheaf_core::encoded::Encoded;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Blob, Entry, Group, Index, LostParts, Part, Root, Segment, Stripe};
 use sheaf_core::{ByteRange, SheafError, Status};
@@ -21,6 +22,7 @@ use super::reader::{Reader, RebuildMemory};
 use super::remote::EarlySeal;
 use super::writer::Writer;
 use crate::backend::used_by;
+use crate::encode::encode_again;
 use crate::{SegmentReader, SegmentWriter};
 
 /// Entries at a time, if the memory allows.
@@ -59,7 +61,7 @@ pub struct Rebuilt<T> {
     pub traffic: u64,
 }
 
-/// Stored bytes, and where in the file they belong if they are just the file's.
+/// Stored bytes, and where in the file they belong if they are an entry's.
 struct Stored<'s> {
     blob: &'s mut Blob,
     extents: Option<&'s Extents>,
@@ -67,8 +69,7 @@ struct Stored<'s> {
 
 impl<'s> Stored<'s> {
     fn of_entry(Entry { extents, data }: &'s mut Entry) -> Self {
-        let is_plain = matches!(data, Blob::Groups(_));
-        Self { blob: data, extents: is_plain.then_some(extents) }
+        Self { blob: data, extents: Some(extents) }
     }
 
     fn of_metadata(blob: &'s mut Blob) -> Self {
@@ -241,6 +242,8 @@ struct GroupIn<'g> {
     group: &'g Group,
     /// See [`Stored`].
     extents: Option<&'g Extents>,
+    /// The blob, if it is compressed.
+    encoded: Option<&'g Encoded>,
     /// Where its data begin in the blob.
     start: u64,
 }
@@ -261,8 +264,10 @@ impl Pass<'_> {
     async fn rebuild_blob(&self, stored: &mut Stored<'_>) -> Result<(), SheafError> {
         let mut groups = Vec::new();
         let mut start = 0;
+        let encoded =
+            if let Blob::Encoded(encoded) = &*stored.blob { Some(&**encoded) } else { None };
         for group in stored.blob.groups() {
-            let old = GroupIn { group, extents: stored.extents, start };
+            let old = GroupIn { group, extents: stored.extents, encoded, start };
             match self.replace_lost_stripes(old).await? {
                 Some(group) => groups.push(group),
                 None => groups.extend(self.regroup(old).await?),
@@ -331,14 +336,20 @@ impl Pass<'_> {
         let (originals, extents, group) = (self.rebuild.originals?, old.extents?, old.group);
         let take = async |start: u64, length: u64| {
             let packed = ByteRange::at(old.start + start, length);
-            originals.take(&extents.within(extents.unpack(packed)).collect()).await
+            let Some(encoded) = old.encoded else {
+                return originals.take(&extents.within(extents.unpack(packed)).collect()).await;
+            };
+            let plain = originals.take(extents).await?;
+            let stored = encode_again(encoded, &plain, self.writer.stripe())?;
+            stored.get(packed.indices()).map(|wanted| stored.slice_ref(wanted))
         };
-        let needs_parity = *indexes.last()? >= group.width();
-        let held = if needs_parity { group.stripes.len() } else { indexes.len() };
-        let room = self.rebuild.memory.reserve(old.room(held) + more).await;
+        let needs_whole_group = *indexes.last()? >= group.width() || old.encoded.is_some();
+        let held = if needs_whole_group { group.stripes.len() } else { indexes.len() };
+        let to_encode = old.encoded.map_or(0, |_| 2 * Buffer::footprint(extents.bytes() as usize));
+        let room = self.rebuild.memory.reserve(old.room(held) + to_encode + more).await;
         let length = group.stripe_length as usize;
         let mut stripes = Vec::new();
-        if needs_parity {
+        if needs_whole_group {
             let data = take(0, group.length.into()).await?;
             let shape = Shape { width: group.width(), parity: group.parity(), length };
             let data = data.chunks(length).map(|stripe| data.slice_ref(stripe)).collect();

@@ -18,7 +18,7 @@ use sheaf_core::image::Part;
 use sheaf_core::message::Request;
 use sheaf_core::message::server::{PartErrors, Probe, Read, SealOwn, ServerError};
 use sheaf_core::{Boot, Cluster, ServerId, timeouts};
-use sheaf_net::{Bulk, Host, LinkError, Peer};
+use sheaf_net::{Backoff, Bulk, Host, LinkError, Peer};
 
 use super::pace::Pace;
 use super::stalls::Stalls;
@@ -95,6 +95,14 @@ impl Remote {
     /// As [`Self::exchange`], without bulk data.
     pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, LinkError> {
         Ok(self.exchange(request, Vec::new()).await?.0)
+    }
+
+    /// Sends a `request` that may be repeated until it is answered. The caller sets the deadline.
+    pub(super) async fn call_until_answered<R: Request>(&self, request: &R) {
+        let mut backoff = Backoff::up_to(timeouts::server_reconnect(&self.cluster));
+        while self.call(request).await.is_err() {
+            backoff.wait(&self.host).await;
+        }
     }
 
     /// As [`Self::call`], with a deadline of the caller's.

@@ -12,18 +12,20 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use sheaf_core::extents::Extents;
+use sheaf_core::hedge::OutOfTouch;
 use sheaf_core::image::{Blob, Group, Part, Stripe};
 use sheaf_core::message::server::{ServerError, Write};
 use sheaf_core::placement::Ticket;
+use sheaf_core::quorum::{Copies, Quorums};
 use sheaf_core::roster::Roster;
 use sheaf_core::{Boot, ObjectId, ServerId, SheafError, Status, timeouts};
-use sheaf_net::Bulk;
+use sheaf_net::{Bulk, LinkError};
 
 use super::Servers;
 use super::parity::{ChecksummedStripe, Shape};
 use super::placing::Placing;
 use super::remote::EarlySeal;
-use crate::{SegmentWriter, Untaken};
+use crate::{Progress, SegmentWriter, Untaken};
 
 /// Marks a part whose server restarted between two writes. No server has this boot, so none will
 /// seal the part.
@@ -35,7 +37,7 @@ struct Sent {
     slots: u32,
     bytes: u64,
     boot: Option<Boot>,
-    /// The error that it has answered with, if any. It is then sent nothing more.
+    /// The lasting error that it has answered with, if any. It is then sent nothing more.
     error: Option<ServerError>,
     /// The bytes that it had stored when it was last [tried again](Writer::try_slow_servers_again).
     bytes_at_last_retry: u64,
@@ -61,7 +63,9 @@ pub struct Writer {
     may_narrow: bool,
     groups_at_once: usize,
     sent: Mutex<BTreeMap<ServerId, Sent>>,
+    out_of_touch: Mutex<OutOfTouch>,
     traffic: AtomicU64,
+    progress: Progress,
 }
 
 impl Writer {
@@ -78,7 +82,9 @@ impl Writer {
             may_narrow: true,
             groups_at_once: 1,
             sent: Mutex::default(),
+            out_of_touch: Mutex::new(OutOfTouch::new(&servers.cluster)),
             traffic: AtomicU64::new(0),
+            progress: Progress::default(),
         }
     }
 
@@ -103,6 +109,11 @@ impl Writer {
         Self { may_narrow, ..self }
     }
 
+    /// Tells `progress` of each stripe that is stored.
+    pub fn reporting_to(self, progress: Progress) -> Self {
+        Self { progress, ..self }
+    }
+
     /// Writes this many groups of a long blob side by side. Each takes memory for its parity.
     pub fn with_groups_at_once(self, groups_at_once: usize) -> Self {
         Self { groups_at_once, ..self }
@@ -120,6 +131,7 @@ impl Writer {
             if width == 0
                 || tries == 0
                 || (is_narrow && !self.may_narrow && self.full_servers() > 0)
+                || (is_narrow && self.out_of_touch.lock().shuns_most(self.servers.host.now()))
             {
                 return Err(self.too_few_servers());
             }
@@ -141,15 +153,17 @@ impl Writer {
     /// A slow server's lease on the fences runs out now and then, and it refuses a stripe. If no group can
     /// do without it, it is tried again as long as it stores something in between. Says how many are.
     fn try_slow_servers_again(&self) -> usize {
+        let now = self.servers.host.now();
         let smallest_group = usize::from(self.parity) + 1;
-        if self.choose(smallest_group, &[]).len() == smallest_group {
+        let has_group = self.choose(smallest_group, &[]).len() == smallest_group;
+        if has_group && !self.out_of_touch.lock().shuns_most(now) {
             return 0;
         }
         let mut count = 0;
-        for sent in self.sent.lock().values_mut() {
-            if sent.error == Some(ServerError::OutOfTouch) && sent.bytes > sent.bytes_at_last_retry
-            {
-                sent.error = None;
+        for (&server, sent) in self.sent.lock().iter_mut() {
+            let mut out_of_touch = self.out_of_touch.lock();
+            if out_of_touch.shuns(server, now) && sent.bytes > sent.bytes_at_last_retry {
+                out_of_touch.forgive(server);
                 sent.bytes_at_last_retry = sent.bytes;
                 count += 1;
             }
@@ -220,14 +234,16 @@ impl Writer {
 
     /// Up to `count` servers that can take a stripe, in failure domains that none of `beside` is in.
     pub(super) fn choose(&self, count: usize, beside: &[ServerId]) -> Vec<ServerId> {
+        let now = self.servers.host.now();
         let sent = self.sent.lock();
+        let out_of_touch = self.out_of_touch.lock();
         let usable = |server| {
             let is_fallback = self.needs_fallback.load(Relaxed) && self.fallback.contains(&server);
             (is_fallback || !self.avoid.contains(&server))
                 && sent.get(&server).is_none_or(|sent| sent.error.is_none())
+                && !out_of_touch.shuns(server, now)
                 && !self.servers.is_down(server)
         };
-        let now = self.servers.host.now();
         let placement = self.servers.placement.lock();
         // All that the object has on a server that has restarted under it must be moved later.
         let has_restarted =
@@ -256,38 +272,65 @@ impl Writer {
         async move {
             let (object, length) = (self.object, bytes.len() as u64);
             let stripe = Stripe { server, object, slot, checksum };
-            let bulk = Bulk { parts: vec![bytes], checksum: Some(checksum), ..Bulk::default() };
             let offset = u64::from(slot) * self.servers.cluster.stripe;
             let request = Write { object, offset, client: self.servers.client };
-            let reply = async { self.servers.peer(server)?.exchange(&request, bulk).await };
-            match reply.await {
-                Ok((Ok(boot), _)) => {
+            match self.send(server, &request, bytes, checksum).await {
+                Ok(Ok(boot)) => {
+                    self.out_of_touch.lock().stored(server);
                     timed.note_answer();
                     self.servers.peer(server).inspect(|peer| peer.note_boot(boot)).ok();
                     self.note(server, |sent| sent.note_stored(length, boot));
+                    self.progress.note_stored(length);
                     return Ok(Some(stripe));
                 }
-                // One such answer is not believed, because a server whose cluster file names an old
-                // catalog takes every attempt for fenced.
-                Ok((Err(ServerError::Fenced), _)) => {
+                Ok(Err(ServerError::Fenced)) => {
                     self.note(server, |sent| sent.error = Some(ServerError::Fenced));
-                    if self.servers_with(&ServerError::Fenced) > self.parity.into() {
+                    if self.is_fenced() {
                         let why = format!("server {server} has fenced {object}");
                         return Err(Status::Unavailable.because(why));
                     }
                 }
-                Ok((Err(error), _)) => {
+                Ok(Err(error)) => {
                     let (event, reason) = ("stripe_error", &error);
                     tracing::warn!(event, server = server.0, %reason, "a stripe was refused");
                     if error == ServerError::OutOfTouch {
                         self.servers.out_of_touch_refusals.fetch_add(1, Relaxed);
+                    } else {
+                        self.note(server, |sent| sent.error = Some(error));
                     }
-                    self.note(server, |sent| sent.error = Some(error));
                 }
                 Err(error) => tracing::debug!("server {server} did not take a stripe: {error}"),
             }
             Ok(None)
         }
+    }
+
+    /// Sends a stripe to `server`, and again for as long as it is the catalog that seems to be away.
+    async fn send(
+        &self,
+        server: ServerId,
+        request: &Write,
+        bytes: Bytes,
+        checksum: u32,
+    ) -> Result<Result<Boot, ServerError>, LinkError> {
+        let Servers { host, cluster, .. } = &*self.servers;
+        loop {
+            let parts = vec![bytes.clone()];
+            let bulk = Bulk { parts, checksum: Some(checksum), ..Bulk::default() };
+            let (reply, _) = self.servers.peer(server)?.exchange(request, bulk).await?;
+            if reply != Err(ServerError::OutOfTouch)
+                || !self.out_of_touch.lock().refused(server, self.dispensable_servers(), host.now())
+            {
+                return Ok(reply);
+            }
+            // A server that has yet to claim its number refuses at once.
+            host.sleep(timeouts::server_reconnect(cluster)).await;
+        }
+    }
+
+    /// How many servers it can leave out with little or no loss of room.
+    fn dispensable_servers(&self) -> usize {
+        self.servers.cluster.in_service().count().saturating_sub(self.full_width())
     }
 
     fn note<T>(&self, server: ServerId, change: impl FnOnce(&mut Sent) -> T) -> T {
@@ -297,6 +340,16 @@ impl Writer {
     /// How many servers have refused a stripe for lack of space.
     fn full_servers(&self) -> usize {
         self.servers_with(&ServerError::NoSpace)
+    }
+
+    /// Servers that follow a replaced catalog take every attempt for fenced. So they are only left out,
+    /// until the others could not commit the save anyway.
+    fn is_fenced(&self) -> bool {
+        let quorums = Quorums::new(&self.servers.cluster, self.parity);
+        let has_fenced = |sent: &Sent| sent.error == Some(ServerError::Fenced);
+        let rest = quorums.servers().filter(|id| !self.sent.lock().get(id).is_some_and(has_fenced));
+        self.servers_with(&ServerError::Fenced) > self.parity.into()
+            && quorums.copies(&rest.collect()) < Copies::Durable
     }
 
     fn servers_with(&self, error: &ServerError) -> usize {

@@ -2,11 +2,12 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use sheaf_core::encoded::Compression;
 use sheaf_core::extents::Extents;
-use sheaf_core::image::{Entry, LostParts, Segment};
+use sheaf_core::image::{Blob, Entry, LostParts, Segment};
 use sheaf_core::{ByteRange, ServerId, SheafError, Status};
-use sheaf_net::Budget;
-use sheaf_store::{Originals, Reader, Rebuild, Rebuilt, SegmentReader, SegmentWriter};
+use sheaf_net::{Budget, Buffer};
+use sheaf_store::{Encoder, Originals, Reader, Rebuild, Rebuilt, SegmentReader, SegmentWriter};
 
 use crate::rig::{Rig, STRIPE, content};
 
@@ -83,4 +84,30 @@ async fn servers_that_restart_before_every_seal_hold_no_rebuild_for_ever() {
     (0..SERVERS).for_each(|id| rig.disk(ServerId(id)).restart_before_seals(u32::MAX));
     let result = rebuild(&rig, &rig.reader(), 0, &File(content(LENGTH))).await;
     assert_eq!(result.err().map(|error| error.status), Some(Status::Unavailable));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compressed_entry_is_made_from_the_originals_without_reading_a_stripe() {
+    let rig = Rig::new(SERVERS, 1);
+    let file = File([content(LENGTH / 2), vec![0; LENGTH / 2].into()].concat().into());
+    let mut window = Buffer::new(LENGTH).unwrap();
+    window.copy_from_slice(&file.0);
+    let extents = Extents::from_iter([ByteRange::at(0, LENGTH as u64)]);
+    let encoder = Encoder::new(&rig.host).with(Compression::On);
+    let data = encoder.put_window(&rig.writer(0), &extents, window).await.unwrap();
+    assert!(matches!(data, Blob::Encoded(_)));
+    let lost = data.stripes().take(2).map(|stripe| (stripe.server, stripe.object)).collect();
+    let segment = rig.writer(1).finish(&[Entry { extents, data }], &[]).await.unwrap();
+    let of_index = rig.reader();
+    of_index.entries(&segment).await.unwrap();
+
+    let reader = rig.reader();
+    let writer = |pass| rig.writer(2 + pass);
+    let memory = Budget::new(1 << 20);
+    let rebuild = Rebuild { originals: Some(&file), ..Rebuild::new(&reader, &writer, &memory) };
+    let rebuilt = rebuild.segment(&segment, &lost).await.unwrap();
+    assert_eq!(reader.traffic(), of_index.traffic());
+    let entry = reader.entries(&rebuilt.stored).await.unwrap().remove(0);
+    let read = reader.read_entry(&entry, entry.extents.hull(), None).await.unwrap();
+    assert_eq!(read.concat(), file.0);
 }

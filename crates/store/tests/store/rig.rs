@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use sheaf_core::cluster::ServerConfig;
 use sheaf_core::image::{Blob, Part};
 use sheaf_core::message::server::{
-    ExpectServer, Health, PartErrors, Probe, Read, Seal, SealOwn, ServerError, Write,
+    ExpectServer, Fence, Health, PartErrors, Probe, Read, Seal, SealOwn, ServerError, Write,
 };
 use sheaf_core::{AttemptId, Boot, ByteRange, Call, Cluster, Epoch, ObjectId, RunId, ServerId};
 use sheaf_net::testing::TestMachine;
@@ -37,6 +37,7 @@ pub struct Disk {
     /// So many more seals find their parts missing.
     restarts: Mutex<u32>,
     stripes: Mutex<BTreeMap<(ObjectId, u64), Bytes>>,
+    has_heard_of_fence: Mutex<bool>,
 }
 
 impl Disk {
@@ -58,6 +59,10 @@ impl Disk {
 
     pub fn restart_before_seals(&self, count: u32) {
         *self.restarts.lock() = count;
+    }
+
+    pub fn has_heard_of_fence(&self) -> bool {
+        *self.has_heard_of_fence.lock()
     }
 
     async fn until_working(&self) {
@@ -106,6 +111,7 @@ impl Disk {
             .on(|disk, asked: Incoming<Seal>| disk.sync(asked.request))
             .on(|disk, asked: Incoming<SealOwn>| disk.sync(Seal(vec![asked.request.0])))
             .on(|disk, _: Incoming<Probe>| std::future::ready(disk.health()))
+            .on(|disk, _: Incoming<Fence>| async move { *disk.has_heard_of_fence.lock() = true })
             .build()
     }
 }
@@ -120,22 +126,30 @@ pub struct Rig {
 impl Rig {
     pub fn new(count: u16, parity: u8) -> Self {
         let host = Host::new(TestMachine::new(0));
-        let (mut cluster, mut disks, mut serving) = (Cluster::default(), vec![], BTreeMap::new());
+        let (mut cluster, mut disks) = (Cluster::default(), vec![]);
         (cluster.parity, cluster.stripe) = (parity, STRIPE as u64);
         for id in (0..count).map(ServerId) {
-            let (address, (state, sync_takes, restarts, stripes)) =
-                (format!("s{id}:1"), Default::default());
-            let disk = Arc::new(Disk { host: host.clone(), state, sync_takes, restarts, stripes });
-            let listener = host.listen(&Address::Network(address.clone())).unwrap();
-            let (there, service) = (host.clone(), disk.clone().service());
-            let serve =
-                async move { sheaf_net::serve(&there, listener, service, SUSPECT_AFTER).await };
-            serving.insert(id, host.task(serve));
-            disks.push(disk);
+            let (state, sync_takes, restarts, stripes, has_heard_of_fence) = Default::default();
+            let host = host.clone();
+            let disk = Disk { host, state, sync_takes, restarts, stripes, has_heard_of_fence };
+            disks.push(Arc::new(disk));
+            let address = format!("s{id}:1");
             let (dir, failure_domain, retired) = Default::default();
             cluster.servers.push(ServerConfig { id, address, dir, failure_domain, retired });
         }
-        Self { servers: Servers::new(&host, &Arc::new(cluster), 0, 1), host, disks, serving }
+        let servers = Servers::new(&host, &Arc::new(cluster), 0, 1);
+        let mut rig = Self { servers, host, disks, serving: BTreeMap::new() };
+        (0..count).for_each(|id| rig.start(ServerId(id)));
+        rig
+    }
+
+    pub fn start(&mut self, server: ServerId) {
+        let address = self.servers.cluster().server(server).unwrap().address.clone();
+        let listener = self.host.listen(&Address::Network(address)).unwrap();
+        let (there, service) =
+            (self.host.clone(), self.disks[usize::from(server.0)].clone().service());
+        let serve = async move { sheaf_net::serve(&there, listener, service, SUSPECT_AFTER).await };
+        self.serving.insert(server, self.host.task(serve));
     }
 
     pub fn disk(&self, server: ServerId) -> &Disk {

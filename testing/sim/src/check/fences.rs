@@ -85,6 +85,7 @@ impl Fences {
         match &*task {
             Task::Check(_) => world.count("checks for overlaps"),
             Task::Inherit(_) => world.count("inherited by the nodes"),
+            Task::ReadBack(_) => world.count("read back by the nodes"),
             Task::Clear(..) => world.count("cleared before scattering"),
             Task::Scatter(cell, ..) if cell.image.fingerprint_key().is_some() => {
                 world.count("scattered")

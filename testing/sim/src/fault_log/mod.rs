@@ -91,7 +91,7 @@ pub struct FaultLog {
 /// checkpoint must survive.
 #[derive(Clone, Copy)]
 pub struct Assured {
-    /// For rot. A save reads all that it inherits, and only a sample of what it has written itself.
+    /// For rot. A save reads every part of its checkpoint once, after its first round of syncs.
     pub read: Duration,
     /// For all else.
     pub sealed: Duration,

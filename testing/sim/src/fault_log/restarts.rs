@@ -19,6 +19,10 @@ pub struct Starts {
     starts: Vec<(Site, Duration)>,
     verifications: Vec<Duration>,
     verified: BTreeSet<u64>,
+    /// The servers that forgotten faults had kept from catching up, and when those were forgotten.
+    held_back: Vec<(Site, Duration)>,
+    /// When servers have lost power with an object that was not sealed.
+    unsealed: Vec<(Site, Duration)>,
 }
 
 impl Starts {
@@ -36,6 +40,21 @@ impl Starts {
 impl FaultLog {
     pub fn note_start(&self, site: Site, now: Duration) {
         self.starts.lock().starts.push((site, now));
+    }
+
+    pub fn note_unsealed_object(&self, site: Site, now: Duration) {
+        self.starts.lock().unsealed.push((site, now));
+    }
+
+    /// As [`Self::forget`], and remembers the servers that the faults have given no time to catch up.
+    pub fn forget_healed(&self, now: Duration) {
+        let servers = || self.cluster.servers.iter().map(|server| server.id);
+        let lacked_time = Vec::from_iter(servers().filter(|id| !self.has_had_time(*id, now)));
+        self.forget();
+        // The others have only just started, which is known without the faults.
+        let held_back = lacked_time.into_iter().filter(|id| self.has_had_time(*id, now));
+        let held_back = Vec::from_iter(held_back.map(|id| (Site::Server(id), now)));
+        self.starts.lock().held_back.extend(held_back);
     }
 
     /// Notes which incarnation the catalog's head says is verified.
@@ -62,15 +81,16 @@ impl FaultLog {
     }
 
     /// Whether a draft that was begun `since` then may have lost more than parity covers. Only a close writes again
-    /// what a server had not sealed when it restarted, so until then a restart is one of the losses.
+    /// what a server had not sealed when it lost power, so until then that is one of the losses. This is an
+    /// open bug, which the scenario `unsealed-draft` shows.
     pub fn may_have_lost_draft(&self, since: Duration) -> bool {
         let mut domains = self.domains(|fault| fault.is_loss() && fault.has_effect_at(since));
         // Restarts alone must fail no call, however many there are.
         if domains.is_empty() {
             return false;
         }
-        let starts = self.starts.lock().starts.clone();
-        let restarted = starts.into_iter().filter(|(_, at)| *at > since);
+        let unsealed = self.starts.lock().unsealed.clone();
+        let restarted = unsealed.into_iter().filter(|(_, at)| *at > since);
         domains.extend(restarted.filter_map(|(site, _)| self.domain(site)));
         domains.len() > self.cluster.parity.into()
     }
@@ -108,7 +128,8 @@ impl FaultLog {
     /// while together with a verified catalog.
     fn has_had_time(&self, id: ServerId, moment: Duration) -> bool {
         let (site, starts) = (Site::Server(id), self.starts.lock());
-        let started = starts.last_start(site, moment);
+        let held_back = starts.held_back.iter().filter(|(it, at)| *it == site && *at <= moment);
+        let started = held_back.map(|(_, at)| *at).fold(starts.last_start(site, moment), Ord::max);
         let ends: Vec<_> = self.all.lock().iter().map(|fault| fault.until).collect();
         let is_enough = |from: Duration| {
             let until = from + SETTLING_TIME + Duration::from_millis(1);
@@ -142,10 +163,29 @@ mod tests {
         for id in lost {
             log.add(Site::Server(ServerId(*id)), Effect::Lost, 3 * SECOND, SECOND);
         }
+        // A restart that finds everything sealed excuses nothing.
+        log.note_start(Site::Server(ServerId(7)), 3 * SECOND);
         for (id, seconds) in restarts {
-            log.note_start(Site::Server(ServerId(*id)), *seconds * SECOND);
+            log.note_unsealed_object(Site::Server(ServerId(*id)), *seconds * SECOND);
         }
         log.may_have_lost_draft(2 * SECOND)
+    }
+
+    /// Whether a server that has run for 40 s must have caught up, if its disk failed after so many `seconds`.
+    fn has_had_time_with_failed_disk(seconds: u32) -> bool {
+        let log = FaultLog::new(Arc::new(plain_cluster(3, 1, 1, 64)));
+        log.note_verified(Some(1), Duration::ZERO);
+        log.add(Site::Server(ServerId(0)), Effect::Impaired, seconds * SECOND, 400 * SECOND);
+        log.forget_healed(40 * SECOND);
+        assert!(log.has_had_time(ServerId(1), 41 * SECOND));
+        assert!(log.has_had_time(ServerId(0), 46 * SECOND));
+        log.has_had_time(ServerId(0), 41 * SECOND)
+    }
+
+    #[test]
+    fn a_server_that_was_never_in_order_has_not_caught_up_when_its_faults_are_forgotten() {
+        assert!(!has_had_time_with_failed_disk(0));
+        assert!(has_had_time_with_failed_disk(10));
     }
 
     #[test]

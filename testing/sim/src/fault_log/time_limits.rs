@@ -19,7 +19,7 @@ use sheaf_core::{SheafError, Status};
 
 use super::{Effect, FaultLog, LoggedFault, SETTLING_TIME, Span};
 use crate::site::Site;
-use crate::times::REFUSAL;
+use crate::times::{REFUSAL, SECOND, SILENCE};
 
 /// Ample for working around all tolerable faults at once, and far less than a fault can last.
 pub const LONGEST_CALL: Duration = Duration::from_secs(30);
@@ -29,6 +29,8 @@ const LONGEST_CALL_IN_ENDLESS_ROLL: Duration = Duration::from_secs(90);
 /// What [`LONGEST_CALL`] has room for: an election in the catalog, and pauses of the job's ranks.
 const ELECTION: Duration = Duration::from_secs(2);
 const PAUSES: Duration = Duration::from_secs(18);
+/// The most round trips in a row that a simulated call needs of an aggregator, with those of the calls before it.
+const ROUND_TRIPS: u32 = 100;
 /// The longest that a save may take at full size, by `docs/benchmarking.md`.
 const CEILING: Duration = Duration::from_secs(240);
 
@@ -122,12 +124,23 @@ impl FaultLog {
         Some(after(short_since.unwrap_or(entered)))
     }
 
+    /// Whether a pause at `site` that no job need survive began before `deadline`, and has ended just `now`.
+    /// The rank that was paused could not have returned sooner. All others must do without it.
+    pub fn has_slept_through(&self, site: Site, deadline: Duration, now: Duration) -> bool {
+        self.any(|fault| {
+            (fault.site, fault.effect) == (site, Effect::Paused)
+                && fault.until - fault.from >= SILENCE
+                && (fault.from..=fault.until).contains(&deadline)
+                && now <= fault.until + SECOND
+        })
+    }
+
     /// For how long a call between two moments had to use something that was slow.
     fn time_slowed(&self, from: Duration, until: Duration) -> Duration {
         self.time_with_slow_servers(from, until) + self.time_with_only_slow_aggregators(from, until)
     }
 
-    /// For how long some aggregator was slow, and none was in order.
+    /// For how long some aggregator was slow and none was in order, as far as the delay explains that.
     fn time_with_only_slow_aggregators(&self, from: Duration, until: Duration) -> Duration {
         let mut faults = self.all.lock().clone();
         faults.retain(|fault| matches!(fault.site, Site::Aggregator(_)) && fault.lane.is_none());
@@ -140,7 +153,9 @@ impl FaultLog {
                 && self.cluster.aggregators.iter().all(|one| is_hit(Site::Aggregator(one.id)))
         };
         let stretches = moments.iter().zip(moments.iter().skip(1));
-        stretches.filter(|(start, _)| has_no_choice(start)).map(|(start, end)| *end - *start).sum()
+        let slowed = stretches.filter(|(start, _)| has_no_choice(start));
+        let longest_delay = faults.iter().map(LoggedFault::delay).max().unwrap_or_default();
+        (longest_delay * ROUND_TRIPS).min(slowed.map(|(start, end)| *end - *start).sum())
     }
 
     /// Two that were both slow count twice.
@@ -186,7 +201,7 @@ mod tests {
     use sheaf_core::{AggregatorId, ServerId};
 
     use super::*;
-    use crate::times::{FOR_EVER, SECOND};
+    use crate::times::FOR_EVER;
     use crate::world::plain_cluster;
 
     /// The deadline of a call that begins as two servers fail, if a third fails after so many `seconds`.
@@ -214,6 +229,7 @@ mod tests {
     fn a_slow_aggregator_gives_time_only_while_it_must_be_used_and_none_to_a_refusal() {
         assert_eq!(deadline_with_slow_aggregator(Ended::Otherwise, 0), Some(LONGEST_CALL));
         assert_eq!(deadline_with_slow_aggregator(Ended::Otherwise, 50), Some(80 * SECOND));
+        assert_eq!(deadline_with_slow_aggregator(Ended::Otherwise, 190), Some(130 * SECOND));
         assert_eq!(deadline_with_slow_aggregator(Ended::Refused, 50), Some(LONGEST_CALL));
     }
 
@@ -229,6 +245,20 @@ mod tests {
         assert!(!log.excuse(Status::Unavailable, span));
         log.set_roll_endless(false);
         assert_eq!(deadline(Ended::Otherwise), Some(LONGEST_CALL));
+    }
+
+    #[test]
+    fn only_a_long_pause_across_the_deadline_excuses_a_rank_and_only_until_it_wakes() {
+        let node = Site::Node { lane: 0, node: 0 };
+        let is_excused = |from: u32, length: u32, now: u32| {
+            let log = FaultLog::new(Arc::new(plain_cluster(8, 2, 1, 64)));
+            log.add(node, Effect::Paused, from * SECOND, length * SECOND);
+            log.has_slept_through(node, REFUSAL, now * SECOND)
+        };
+        assert!(is_excused(44, 36, 80));
+        assert!(!is_excused(44, 36, 82));
+        assert!(!is_excused(61, 36, 97));
+        assert!(!is_excused(44, 19, 63));
     }
 
     #[test]

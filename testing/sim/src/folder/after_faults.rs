@@ -8,9 +8,9 @@ use std::time::Duration;
 use sheaf_core::folder::{
     ARRAYS_SUFFIX, CHANGING_DIR, CHECKPOINTS_SUFFIX, DAMAGED_DIR, DESCRIPTION, DRAFTS_DIR,
     FEW_FILES, JOBS_DIR, OWN_DIR, RESERVE_DIR, RUNS_DIR, damage_note, flat_image, object_path,
-    parse_object,
+    parse_object, rot_note,
 };
-use sheaf_core::{Checkpoint, ObjectId};
+use sheaf_core::{ByteRange, Checkpoint, ObjectId};
 use sheaf_fs::parent_dir;
 use sheaf_net::Host;
 use sheaf_store::Folder;
@@ -27,13 +27,25 @@ use crate::world::{Damage, ROOT, World};
 /// for a wrong clock.
 const WAITS: [Duration; 2] = [Duration::from_secs(22 * 60), Duration::from_secs(31 * 86_400)];
 
+/// At the highest latency that is drawn, one node reads under 200 stripes a second. With a larger file it
+/// would break the limit of 30 s for a call, although nothing is wrong.
+const MOST_STRIPES_FOR_ONE_READER: u64 = 4096;
+const READERS_OF_LARGE_FILE: u64 = 12;
+
 async fn run_job(world: &Arc<World>, plans: Vec<Plan>) {
     Job::start(world, LANE, Script::Fixed(plans)).ended().await;
 }
 
 fn read(world: &World, file: &File, image: Option<&Arc<Image>>) -> Plan {
     let number = image.map(|image| image.number);
-    Plan::whole(&world.rng, file, Verb::Load(number), image.map_or(0, |image| image.size()))
+    let size = image.map_or(0, |image| image.size());
+    let is_large = file.limit > MOST_STRIPES_FOR_ONE_READER * world.cluster.stripe;
+    let ranks = if is_large { READERS_OF_LARGE_FILE } else { 1 };
+    let share = size.div_ceil(ranks);
+    let start_of = |rank: u64| size.min(rank * share);
+    let block = |rank| vec![ByteRange::new(start_of(rank), start_of(rank + 1))];
+    let layout = (0..ranks).map(block).collect();
+    Plan { layout, ..Plan::whole(&world.rng, file, Verb::Load(number), size) }
 }
 
 /// All faults have healed. Every checkpoint reads, and short jobs free what dead ones have left.
@@ -44,10 +56,7 @@ pub async fn check_after_faults(world: &Arc<World>, host: &Host, files: &[File])
         let kept = world.history.readable(&file.name);
         run_job(world, kept.iter().map(|image| read(world, file, Some(image))).collect()).await;
         verify(world, file).await;
-        // A job that only reads leaves the turn to a change that may be alive.
-        if !world.has_undecided_holder(&file.key()) {
-            world.folder.flat_files.check_settled(world, &file.name);
-        }
+        world.folder.flat_files.check_settled(world, &file.name);
     }
     let visit_twice = async |wait| {
         for _ in 0..2 {
@@ -130,8 +139,10 @@ fn check_at_most(world: &World, file: &File, most: usize) {
     let kept = history.kept(&file.name);
     let whole = kept.iter().filter(|image| history.damage(image.attempt) < Damage::Object);
     let is_known_rotten = |image: &Image| {
-        let note = damage_note(&file.key(), image.number, image.attempt);
-        let is_noted = world.folder.tree.lock().find(&note).is_some();
+        let dir = format!("{}{CHECKPOINTS_SUFFIX}/{}", file.name, image.number);
+        let notes =
+            [rot_note(&dir, image.attempt), damage_note(&file.key(), image.number, image.attempt)];
+        let is_noted = notes.iter().any(|note| world.folder.tree.lock().find(note).is_some());
         is_noted && history.damage(image.attempt) == Damage::Bytes
     };
     let is_changed = |image: &Image| {

@@ -4,6 +4,8 @@
 use std::sync::Arc;
 
 use futures::future::{join_all, select};
+use sheaf_core::FileName;
+use sheaf_core::folder::work_dir;
 use sheaf_net::{Host, Step};
 
 use super::after_faults::check_next_save;
@@ -115,7 +117,11 @@ fn act(world: &World, name: &str) {
         }
         (2, Some(file), _) => {
             tree.touch(file);
-            tree.nodes[file].is_touched = true;
+            // Only a save that is under way may have looked at the image before this.
+            let work = tree.find(&work_dir(&FileName::new(name).expect("jobs have used it")));
+            let is_save = |(name, _): (&str, _)| name.starts_with("save-") || name == "turn";
+            let is_in_save = work.is_some_and(|work| tree.list(work).any(is_save));
+            tree.nodes[file].is_touched |= is_in_save;
             "files touched by a person"
         }
         (3 | 4, Some(_), _) => {

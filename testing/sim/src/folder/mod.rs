@@ -6,6 +6,7 @@
 mod after_faults;
 pub mod closed_after_commit;
 mod commands;
+pub mod expiring_goal;
 pub mod failing_twice;
 mod faults;
 pub mod flat_user;
@@ -18,6 +19,7 @@ pub mod privacy;
 mod removals;
 pub mod rivals;
 pub mod rotten_restart;
+pub mod short_outages;
 pub mod stuck_target;
 pub mod surroundings;
 pub mod troubled_closes;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sheaf_core::folder::{ARRAYS_SUFFIX, DRAFTS_DIR, RESERVE_DIR};
+use sheaf_core::folder::{ARRAYS_SUFFIX, RESERVE_DIR};
 use sheaf_core::{ByteRange, Checkpoint};
 use sheaf_net::Step;
 
@@ -106,7 +106,7 @@ async fn close_as_it_is_replaced(world: &Arc<World>) {
 /// The marker comes before a draft is closed to others. It stays empty, and its name is a hash.
 fn is_of_draft(file: &Node) -> bool {
     let is_marker = file.origin.contains("/records/begun-") && file.contents.length == 0;
-    file.origin.starts_with(DRAFTS_DIR) && !is_marker
+    file.origin.contains("/drafts/") && !is_marker
 }
 
 /// As `chmod go= DIR/PATH`.

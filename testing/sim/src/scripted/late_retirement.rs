@@ -10,6 +10,7 @@ use sheaf_core::roster::Roster;
 use sheaf_net::{Host, Step};
 use sheaf_store::{Reader, SegmentReader, Servers};
 
+use super::bearable::stop_catalog;
 use super::{load, save};
 use crate::Promise;
 use crate::owner::{Ending, Owner};
@@ -19,16 +20,18 @@ use crate::world::{Trigger, World};
 
 const RETIRED: ServerId = ServerId(0);
 
-pub async fn play(world: &Arc<World>, host: &Host, file: &File) {
+/// If the commit `is_in_doubt`, it has been sent to a catalog that lost power before it applied it.
+pub async fn play(world: &Arc<World>, host: &Host, file: &File, is_in_doubt: bool) {
+    let retire = retire_before_commit(world, host, is_in_doubt);
     if world.rng.one_in(2) {
-        tokio::join!(biased; retire_before_commit(world, host), save(world, file, 1));
+        tokio::join!(biased; retire, save(world, file, 1));
         world.count("saves");
     } else {
         let opening = OpenFlags { create: true, ..OpenFlags::default() };
         let owner =
             Owner::begin(world, 0, file.clone(), opening).await.expect("nothing has failed");
         save(world, &owner.draft, 2).await;
-        tokio::join!(biased; retire_before_commit(world, host), owner.end(Ending::Commit));
+        tokio::join!(biased; retire, owner.end(Ending::Commit));
         world.count("closes");
     }
     if world.history.kept(&file.name).is_empty() {
@@ -44,10 +47,16 @@ pub async fn play(world: &Arc<World>, host: &Host, file: &File) {
     load(world, file).await;
 }
 
-async fn retire_before_commit(world: &World, host: &Host) {
+async fn retire_before_commit(world: &World, host: &Host, is_in_doubt: bool) {
     let confirmed = world.triggers.wait_for(Trigger::Step(Step::Confirmed), 0);
     let Some(coordinator) = confirmed.await else { return };
+    if is_in_doubt {
+        world.triggers.wait_for(Trigger::FileSwap, 0).await;
+    }
     coordinator.pause();
+    if is_in_doubt {
+        stop_catalog(world, SECOND / 10).await;
+    }
     let mut cluster = (*world.cluster).clone();
     cluster.servers[usize::from(RETIRED.0)].retired = true;
     let cluster = Arc::new(cluster);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use sheaf_core::Cluster;
 use sheaf_net::Host;
 
-use super::{in_blocks, run};
+use super::{in_blocks, next_seal, run};
 use crate::Promise;
 use crate::fault_log::Effect;
 use crate::pattern::File;
@@ -86,11 +86,11 @@ pub async fn behind_long_queues(world: &Arc<World>, host: &Host) {
     world.set_latency(Duration::from_micros(100));
     world.servers().into_iter().for_each(|site| world.throttle(site, STRIPE_TIME));
     let save = |name| timed_save_of(world, name, 12, 1152);
-    let healthy = save("healthy").await;
+    let (writing, healthy) = with_time_to_seal(world, save("healthy")).await;
 
     let fault = rng.pick(&[Fault::Restart, Fault::PowerLoss, Fault::Isolation, Fault::Crawl]);
     let inject = async {
-        host.sleep(healthy * rng.within(20..=50) as u32 / 100).await;
+        host.sleep(writing * rng.within(20..=50) as u32 / 100).await;
         inject(world, fault, rng.pick(&world.servers())).await
     };
     let (took, next) = tokio::select! {
@@ -105,6 +105,16 @@ pub async fn behind_long_queues(world: &Arc<World>, host: &Host) {
     if took > healthy + FOR_THE_FAULT || next > healthy + FOR_THE_NEXT_SAVE {
         world.violate(Promise::Progress, description);
     }
+}
+
+/// How long a `save` takes until it is synced, and in all. The rest is for reading it back.
+async fn with_time_to_seal(
+    world: &World,
+    save: impl Future<Output = Duration>,
+) -> (Duration, Duration) {
+    let began = world.now();
+    let (sealed, took) = tokio::join!(biased; next_seal(world), save);
+    (sealed - began, took)
 }
 
 async fn timed_save(world: &Arc<World>, name: &str, nodes: u64) -> Duration {

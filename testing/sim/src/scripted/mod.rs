@@ -2,12 +2,14 @@
 //! the file and the order of events.
 
 pub mod backups;
+pub mod bearable;
 pub mod crawling;
 pub mod dead_aggregators;
 pub mod disk_losses;
 pub mod inherited_rot;
 pub mod late_ends;
 pub mod late_retirement;
+pub mod long_calls;
 pub mod lost_changes;
 pub mod lost_rebuild;
 pub mod lost_server;
@@ -20,15 +22,18 @@ pub mod rolling_restart;
 pub mod silent_node;
 pub mod stalled_jobs;
 pub mod too_few;
+pub mod unsealed_draft;
 pub mod unverified;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use sheaf_core::{ByteRange, Checkpoint};
+use sheaf_net::Step;
 
 use crate::job::{Job, Script};
 use crate::pattern::{File, Plan, Verb};
-use crate::world::World;
+use crate::world::{Trigger, World};
 
 /// The first checkpoint fills the file, and the second inherits half.
 async fn save(world: &Arc<World>, file: &File, number: u64) {
@@ -42,7 +47,7 @@ async fn load(world: &Arc<World>, file: &File) {
 }
 
 /// A first save in which each of `ranks` has one block of `file`.
-fn in_blocks(world: &World, file: &File, ranks: u64) -> Plan {
+pub fn in_blocks(world: &World, file: &File, ranks: u64) -> Plan {
     let (verb, block) = (Verb::Save { number: Checkpoint(1), inherit: true }, file.limit / ranks);
     let layout = (0..ranks).map(|rank| vec![ByteRange::at(rank * block, block)]).collect();
     Plan { layout, ..Plan::whole(&world.rng, file, verb, file.limit) }
@@ -50,4 +55,10 @@ fn in_blocks(world: &World, file: &File, ranks: u64) -> Plan {
 
 async fn run(world: &Arc<World>, plan: Plan) {
     Job::start(world, 0, Script::Fixed(vec![plan])).ended().await;
+}
+
+/// The moment at which a save next has everything synced.
+async fn next_seal(world: &World) -> Duration {
+    world.triggers.wait_for(Trigger::Step(Step::Sealed), 0).await;
+    world.now()
 }

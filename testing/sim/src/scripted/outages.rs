@@ -96,7 +96,7 @@ fn save_and_load(world: &Arc<World>, nodes: u64) -> Arc<Job> {
     Job::start(world, 0, Script::Fixed(vec![save, load]))
 }
 
-fn node(node: usize) -> Site {
+pub(super) fn node(node: usize) -> Site {
     Site::Node { lane: 0, node }
 }
 
@@ -116,7 +116,7 @@ async fn overlap(world: &World, [first, second]: [Site; 2]) {
     tokio::join!(biased; outage(first, 0), outage(second, 15), outage(first, 30));
 }
 
-async fn pause(world: &World, site: Site, length: Duration) {
+pub(super) async fn pause(world: &World, site: Site, length: Duration) {
     tracing::info!("FAULT: {site} is paused for {length:?}");
     let ranks = world.executor.living(|other| other == site);
     world.fault_log.add(site, Effect::Paused, world.now(), length);

@@ -11,6 +11,7 @@ use sheaf_net::Host;
 use sheaf_store::Servers;
 
 use super::{in_blocks, load, run, save};
+use crate::Scenario;
 use crate::after_faults::check_after_faults;
 use crate::pattern::File;
 use crate::rng::SharedRng;
@@ -27,9 +28,9 @@ pub fn cluster(rng: &SharedRng) -> Cluster {
     plain_cluster(servers, 2, parity, 1024)
 }
 
-/// If rolls `may_be_endless`, half of them begin again after the last server.
-pub async fn play(world: &Arc<World>, host: &Host, may_be_endless: bool) {
-    let roll = || roll(world, host, may_be_endless);
+/// Except in [`Scenario::OneRoll`], half of the rolls begin again after the last server.
+pub async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
+    let roll = || roll(world, host, scenario);
     world.set_latency(Duration::from_micros(100));
     world.servers().into_iter().for_each(|site| world.throttle(site, STRIPE_TIME));
     let stripes = STRIPES_A_SERVER * world.cluster.servers.len() as u64;
@@ -54,11 +55,11 @@ async fn during_a_roll(
     world.fault_log.set_roll_endless(false);
 }
 
-async fn roll(world: &World, host: &Host, may_be_endless: bool) -> Infallible {
+async fn roll(world: &World, host: &Host, scenario: Scenario) -> Infallible {
     let World { rng, cluster, .. } = world;
     let servers = Servers::new(host, cluster, 0, 1);
     let downtime = Duration::from_millis(rng.pick(&[0, 30, 300, 2000]));
-    let is_endless = rng.one_in(2) && may_be_endless;
+    let is_endless = rng.one_in(2) && scenario != Scenario::OneRoll;
     world.count(if is_endless { "endless rolls" } else { "single rolls" });
     let gap = match is_endless {
         true => (SHORTEST_ENDLESS_LAP / cluster.servers.len() as u32).saturating_sub(downtime),
@@ -73,7 +74,7 @@ async fn roll(world: &World, host: &Host, may_be_endless: bool) -> Infallible {
         if !is_endless {
             return std::future::pending().await;
         }
-        world.fault_log.set_roll_endless(true);
+        world.fault_log.set_roll_endless(scenario != Scenario::TimedRoll);
     }
 }
 

@@ -7,19 +7,21 @@ use std::time::Duration;
 use sheaf_core::Cluster;
 use sheaf_net::{Host, Step};
 
-use super::{in_blocks, run};
+use super::{in_blocks, next_seal, run};
 use crate::Promise;
 use crate::pattern::File;
 use crate::rng::SharedRng;
 use crate::world::{Condition, Site, Trigger, World, plain_cluster};
 
 const NODES: u64 = 8;
-/// With these, a save without a fault takes eight seconds, or one for each node.
+/// With these, a save without a fault writes for eight seconds, or one for each node.
 const STRIPES: u64 = 1024;
 const FOR_A_STRIPE: Duration = Duration::from_millis(64);
 const CUT: Duration = Duration::from_secs(18);
 /// One second for the node's own bytes, two for an aggregator's longest back-off, and one to spare.
 const AFTER_THE_CUT: Duration = Duration::from_secs(4);
+/// All stripes are read back after the syncs, which takes the disks as long as they took to write them.
+const READ_BACK: Duration = Duration::from_secs(8);
 
 pub fn cluster(rng: &SharedRng) -> Cluster {
     plain_cluster(10, rng.within(1..=3) as u16, 1, 2048)
@@ -40,10 +42,18 @@ pub async fn play(world: &Arc<World>, host: &Host) {
         host.sleep(CUT).await;
         world.now()
     };
-    let (healed, ()) = tokio::join!(biased; cut, run(world, in_blocks(world, &file, 2 * NODES)));
-    let took = world.now() - healed;
+    let save = async {
+        run(world, in_blocks(world, &file, 2 * NODES)).await;
+        world.now()
+    };
+    let (healed, sealed, ended) = tokio::join!(biased; cut, next_seal(world), save);
+    let took = sealed.saturating_sub(healed);
     tracing::info!("TIMED: {took:.2?} after the cut");
     if took > AFTER_THE_CUT {
-        world.violate(Promise::Progress, format!("the save ended {took:?} after the cut"));
+        world.violate(Promise::Progress, format!("the save was synced {took:?} after the cut"));
+    }
+    let reading = ended - sealed;
+    if took + reading > AFTER_THE_CUT + READ_BACK {
+        world.violate(Promise::Progress, format!("the save ended {reading:?} after its syncs"));
     }
 }

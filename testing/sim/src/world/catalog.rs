@@ -7,9 +7,10 @@ use async_trait::async_trait;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_catalog::{Catalog, CatalogError, Item, Ledger, MemoryCatalog, Selector, Snapshot, Swap};
+use sheaf_core::catalog_log::LogPosition;
 use sheaf_net::Host;
 
-use super::{Condition, Site, World};
+use super::{Condition, Site, Trigger, World};
 use crate::Promise;
 
 /// The latest that a swap lands after its caller was told that nothing is known.
@@ -46,6 +47,22 @@ impl Records {
     /// Every swap that the catalog has applied.
     pub fn back_up(&self) -> Vec<Swap> {
         self.applied.lock().clone()
+    }
+
+    /// The positions that the log has reached since `backup` was restored.
+    pub fn positions_since(&self, host: &Host, backup: &[Swap]) -> Vec<LogPosition> {
+        let replay = Self::default();
+        let position = || {
+            let snapshot = Ledger::new(host, replay.memory()).snapshot().now_or_never();
+            Some(snapshot?.ok()?.head.position)
+        };
+        replay.restore(backup);
+        let restored = position();
+        let position_after = |swap: Swap| {
+            replay.apply(&swap);
+            position().filter(|it| Some(*it) != restored)
+        };
+        self.back_up().into_iter().skip(backup.len()).filter_map(position_after).collect()
     }
 
     pub fn restore(&self, backup: &[Swap]) {
@@ -112,6 +129,11 @@ impl Catalog for Served {
     async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
         let World { rng, conditions, records, .. } = &*self.world;
         *records.asked.lock() += 1;
+        if swap.write.iter().any(|(key, _)| key.starts_with("files/"))
+            && let Some(catalog) = self.world.executor.running()
+        {
+            self.world.triggers.fire(Trigger::FileSwap, &catalog);
+        }
         let apply = |delay| self.clone().apply_after(delay, swap.clone());
         let usual = self.world.disk_latency(Site::Catalog);
         if !conditions.has(Condition::UnreliableCatalog) {

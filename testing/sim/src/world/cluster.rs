@@ -10,6 +10,7 @@ use sheaf_coordinator::{Maintenance, StoreClient};
 use sheaf_core::cluster::{AggregatorConfig, Model, ServerConfig};
 use sheaf_core::{AggregatorId, Cluster, ServerId, SheafError, Status};
 use sheaf_net::Host;
+use sheaf_server::format::Kind;
 
 use super::catalog::Served;
 use super::{Condition, Death, Site, World};
@@ -120,7 +121,14 @@ impl World {
         at_site.iter().for_each(|process| process.kill(Death::PowerLost));
         self.folder.switch_off(site);
         if let Site::Server(id) = site {
+            let objects = || {
+                Vec::from_iter(self.disk(id).names().iter().filter_map(|name| Kind::parse(name)))
+            };
+            let before = objects();
             self.disk(id).crash(self.rng.any());
+            if before.iter().any(|(_, kind)| *kind == Kind::Open) || objects() != before {
+                self.fault_log.note_unsealed_object(site, self.now());
+            }
         }
     }
 
@@ -159,8 +167,12 @@ impl World {
                     let client = client.clone();
                     async move { Maintenance::new(client.up_to_date().await).run(id).await }
                 };
-                let _maintenance = host.task(async move { world.with_latest(site, keep).await });
-                self.run_server(host, id).await
+                let server = self.start_server(host, id).await?;
+                let keeper = server.clone();
+                let _maintenance = host.task(async move {
+                    keeper.while_in_service(|| world.with_latest(site, &keep)).await
+                });
+                self.answer_as(host, id, server).await
             }
             _ => {
                 let incarnation = host.random();
@@ -178,9 +190,26 @@ impl World {
         host: &Host,
         id: ServerId,
     ) -> Result<Infallible, SheafError> {
+        self.answer_as(host, id, self.start_server(host, id).await?).await
+    }
+
+    async fn start_server(
+        self: &Arc<Self>,
+        host: &Host,
+        id: ServerId,
+    ) -> Result<Arc<sheaf_server::Server>, SheafError> {
         let disk = Arc::new(WatchedDisk { world: self.clone(), disk: self.disk(id).mount() });
         let (cluster, ledger) = (self.cluster.clone(), self.ledger(host));
-        let server = sheaf_server::Server::start(host, cluster.clone(), id, disk, ledger).await?;
+        sheaf_server::Server::start(host, cluster, id, disk, ledger).await
+    }
+
+    async fn answer_as(
+        &self,
+        host: &Host,
+        id: ServerId,
+        server: Arc<sheaf_server::Server>,
+    ) -> Result<Infallible, SheafError> {
+        let cluster = self.cluster.clone();
         sheaf_server::listen(server, &sheaf_aggregator::in_server(host, cluster, id)).await
     }
 }

@@ -92,6 +92,8 @@ pub enum Trigger {
     FileCall,
     /// The process has asked for a change to the name of a flat file, which has yet to be made.
     NameChange,
+    /// The process is the catalog, and has been sent a change to a file, which it has yet to apply.
+    FileSwap,
     /// The process is the first rank to see a save succeed.
     Success,
 }

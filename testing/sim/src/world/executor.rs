@@ -49,14 +49,15 @@ pub enum Death {
 pub struct Process {
     pub name: String,
     pub site: Site,
-    /// When it last finished syncing an attempt, and went on to have it confirmed.
-    pub sealed_at: Mutex<Duration>,
+    /// Each time that it has finished syncing an attempt, and gone on to have it confirmed.
+    pub sealed_at: Mutex<Vec<Duration>>,
     pub shared_writes: sheaf_fs::SharedWrites,
     state: Mutex<ProcessState>,
 }
 
 #[derive(Default)]
 struct ProcessState {
+    was_paused: bool,
     tasks: BTreeMap<u64, Arc<Task>>,
     pauses: u32,
     held_back: Vec<Arc<Task>>,
@@ -64,6 +65,16 @@ struct ProcessState {
 }
 
 impl Process {
+    /// When a save that it coordinates last had everything synced.
+    pub fn last_sealed_at(&self) -> Duration {
+        self.sealed_at.lock().last().copied().unwrap_or_default()
+    }
+
+    /// The first such time after `moment`.
+    pub fn first_sealed_after(&self, moment: Duration) -> Option<Duration> {
+        self.sealed_at.lock().iter().copied().find(|sealed| *sealed > moment)
+    }
+
     pub fn death(&self) -> Option<Death> {
         self.state.lock().death
     }
@@ -81,7 +92,13 @@ impl Process {
     }
 
     pub fn pause(&self) {
-        self.state.lock().pauses += 1;
+        let mut state = self.state.lock();
+        state.pauses += 1;
+        state.was_paused = true;
+    }
+
+    pub fn was_paused(&self) -> bool {
+        self.state.lock().was_paused
     }
 
     pub fn resume(&self) {

@@ -117,7 +117,7 @@ impl Machine for Simulated {
     fn reach(&self, step: Step) -> BoxFuture<'static, ()> {
         tracing::debug!("reaches {step:?}");
         if step == Step::Sealed {
-            *self.process.sealed_at.lock() = self.now();
+            self.process.sealed_at.lock().push(self.now());
         }
         match self.world.triggers.fire(Trigger::Step(step), &self.process) {
             true => self.sleep(INSTANT),

@@ -1,13 +1,17 @@
 //! What the tests of a cluster and of a folder both ask of a range of seeds.
 //!
 //! Almost any change to Sheaf turns a seed into another run. So each test should pass from any first
-//! seed, and an open bug gets a scenario of its own.
+//! seed, and an open bug gets a scenario of its own. Until then its seed can be listed in [`known`].
+
+pub mod known;
 
 use std::ops::Range;
 
 use clap::ValueEnum;
 use sheaf_net::InjectedBug;
 use sheaf_sim::{Promise, Scenario, simulate, sweep};
+
+use self::known::{Failure, KNOWN_SEEDS, surprises};
 
 /// The number in an environment variable, if that is set.
 fn setting(name: &str) -> Option<u64> {
@@ -27,11 +31,11 @@ pub fn seeds(count: u64) -> Range<u64> {
 pub fn holds(scenario: Scenario, count: u64, listed: &str) {
     let percent = setting("SHEAF_TEST_SEED_PERCENT").unwrap_or(100);
     assert!(percent > 0, "SHEAF_TEST_SEED_PERCENT must be at least 1");
+    let seeds = seeds((count * percent).div_ceil(100));
     // It does not stop at a failure, so that one run names all the seeds that fail.
-    let sweep = sweep(scenario, seeds((count * percent).div_ceil(100)), None, usize::MAX);
+    let sweep = sweep(scenario, seeds.clone(), None, usize::MAX);
     println!("{sweep}");
-    let describe = |(seed, violation)| format!("seed {seed}: {violation}");
-    let mut problems = Vec::from_iter(sweep.violations.iter().map(describe));
+    let mut problems = surprises(KNOWN_SEEDS, scenario, seeds, sweep.violations);
     let is_missed = |what: &&str| percent >= 100 && !sweep.coverage.contains_key(*what);
     for what in listed.split(", ").filter(is_missed) {
         problems.push(format!("no seed reached: {what}"));
@@ -41,13 +45,28 @@ pub fn holds(scenario: Scenario, count: u64, listed: &str) {
     assert!(problems.is_empty(), "{}\nreplay with: {replay}", problems.join("\n"));
 }
 
+/// Runs up to `count` seeds of an open bug's scenario. It panics with "known issue" only if some fail,
+/// and every one of those fails in the `known` way.
+#[allow(dead_code, reason = "not every file of tests has an open bug")]
+pub fn holds_but_for(scenario: Scenario, count: u64, known: Failure) {
+    for batch in batches(count, 500) {
+        let violations = sweep(scenario, batch, None, usize::MAX).violations;
+        let others = Vec::from_iter(violations.iter().filter(|(_, it)| !known.matches(it)));
+        assert!(others.is_empty(), "these seeds fail in another way than {known:?}: {others:?}");
+        assert!(violations.is_empty(), "known issue: {violations:?}");
+    }
+}
+
+/// A test that may stop early runs whole batches, so that its seeds depend neither on the cores nor on their load.
+fn batches(count: u64, size: u64) -> impl Iterator<Item = Range<u64>> {
+    let end = seeds(count).end;
+    seeds(count).step_by(size as usize).map(move |from| from..end.min(from + size))
+}
+
 /// Some seed must break `promise` with the bug, do so again when replayed, and pass without the bug.
 pub fn catches(scenario: Scenario, count: u64, bug: InjectedBug, promise: Promise) {
-    // Whole batches, so that which seeds are run depends neither on the cores nor on their load.
-    const BATCH: u64 = 64;
-    let end = seeds(count).end;
-    let batch = |from: u64| sweep(scenario, from..end.min(from + BATCH), Some(bug), usize::MAX);
-    let mut caught = seeds(count).step_by(BATCH as usize).flat_map(|from| batch(from).violations);
+    let run = |batch| sweep(scenario, batch, Some(bug), usize::MAX).violations;
+    let mut caught = batches(count, 64).flat_map(run);
     let found = caught.find(|(_, violation)| violation.promise == promise);
     let (seed, violation) = found.unwrap_or_else(|| panic!("{bug:?} never breaks {promise:?}"));
     println!("{bug:?}, {scenario:?}: seed {seed}: {violation}");

@@ -54,7 +54,7 @@ impl InFolder {
             }
             let is_shared = record.members().any(|member| member != run);
             let base = record.draft.map(|record| record.base).unwrap_or_default();
-            if !self.is_still_base(&owner, file, base, &newest, at_open.as_ref()).await? {
+            if !self.is_still_base(&owner, file, &draft, base, &newest, at_open.as_ref()).await? {
                 return Err(outdated(file));
             }
             if is_shared && !has_asked {
@@ -170,6 +170,7 @@ impl InFolder {
         &self,
         owner: &Attempt<'_>,
         file: &FileName,
+        draft: &StoredDraft,
         base: DraftBase,
         newest: &Newest,
         at_open: Option<&Description>,
@@ -186,12 +187,20 @@ impl InFolder {
             return Ok(false);
         };
         // Every checkpoint has a file of its own, but the base may have lost that too.
-        let has_own = found.iter().any(|object| object.attempt == attempt);
-        let has_no_other = at_open
-            .filter(|known| known.checkpoint.attempt == attempt)
-            .is_some_and(|known| found.iter().all(|object| known.objects.contains_key(object)));
-        // The base may have been committed during the open, and then its description is not known.
-        Ok(has_own || has_no_other || found.is_empty())
+        if found.iter().any(|object| object.attempt == attempt) {
+            return Ok(true);
+        }
+        // If the base was committed during the open, its description is not known. But what it has
+        // inherited was in the checkpoint before, and has been linked into the draft.
+        let is_base_or_older = |known: &&Description| {
+            known.checkpoint.attempt == attempt || known.checkpoint.number < base.number
+        };
+        let mut others = BTreeSet::from_iter(found);
+        if let Some(known) = at_open.filter(is_base_or_older) {
+            others.retain(|object| !known.objects.contains_key(object));
+        }
+        let linked = owner.retrying(|| self.folder.objects_in(draft.dir(), &others)).await?;
+        Ok(others.is_subset(&linked))
     }
 
     /// The draft `id`, unless one of its members has ended without leaving it.
@@ -246,6 +255,7 @@ impl InFolder {
         if owner.format() == Format::Flat {
             manifest = owner.flatten(root, manifest, *size, Format::Flat).await?;
         } else {
+            owner.note_shrinkage(root).await;
             let (_, save) = self.begun(owner.id)?;
             let objects = objects_of(&manifest);
             let link =

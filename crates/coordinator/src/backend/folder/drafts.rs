@@ -15,7 +15,7 @@ use sheaf_core::retry::may_pass;
 use sheaf_core::{AttemptId, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
 use sheaf_fs::within_from;
 use sheaf_net::Backoff;
-use sheaf_store::{Folder, SegmentWriter, StoredDraft, Voucher};
+use sheaf_store::{DraftUse, Folder, StoredDraft, Voucher};
 
 use super::opening::warn_of_unnoted_rot;
 use super::{InFolder, retrying};
@@ -130,12 +130,19 @@ impl InFolder {
         start: &DraftStart<'_>,
     ) -> Result<(RunId, Try), SheafError> {
         let run = owner.id.run;
+        let usage = match start.job.is_none_or(|job| job.writes) {
+            true if start.flags.create || start.held.is_some() => DraftUse::Creates,
+            true => DraftUse::Writes,
+            false => DraftUse::Reads,
+        };
         // A writer has the directory before it looks at the file. Otherwise a whole draft of its job
         // could begin, commit and end in between, and the next would begin from an outdated base.
         let shared = match start.job {
-            Some(job) if job.writes => {
-                Some(owner.retrying(|| self.folder.make_draft(job.id, owner.id, start.real)).await?)
-            }
+            Some(job) if job.writes => Some(
+                owner
+                    .retrying(|| self.folder.make_draft(job.id, owner.id, start.real, usage))
+                    .await?,
+            ),
             Some(job) => owner.retrying(|| self.folder.draft(job.id)).await?,
             None => None,
         };
@@ -194,8 +201,9 @@ impl InFolder {
             }
             Some(shared) if id != run => self.begin_in(owner, &shared, &start, record).await?,
             _ => {
-                let own =
-                    owner.retrying(|| self.folder.make_draft(run, owner.id, start.real)).await?;
+                let own = owner
+                    .retrying(|| self.folder.make_draft(run, owner.id, start.real, usage))
+                    .await?;
                 self.begin_in(owner, &own, &start, record).await?
             }
         };
@@ -210,7 +218,7 @@ impl InFolder {
         start: &DraftStart<'_>,
         mut record: File,
     ) -> Result<Try, SheafError> {
-        owner.retrying(|| draft.close_like(start.real)).await?;
+        owner.retrying(|| draft.close_if_apart()).await?;
         if owner.format() == Format::Flat {
             owner.retrying(|| draft.close_like_flat(start.real)).await?;
         }
@@ -348,6 +356,9 @@ impl Drafts for InFolder {
         owner: &mut Attempt<'_>,
         start: DraftStart<'_>,
     ) -> Result<Revision, SheafError> {
+        if let Some(held) = start.held.filter(|_| !start.flags.truncate) {
+            owner.retrying(|| self.folder.refuse_stale(start.real, held)).await?;
+        }
         let own = start.held.filter(|held| within_from(&held.root.dir).is_none());
         let flat = own.filter(|_| owner.format() == Format::Flat);
         if let Some(newest) = flat {
@@ -571,14 +582,5 @@ impl Drafts for InFolder {
 
     fn unsealed_limit(&self, _: &Context) -> Option<Duration> {
         None
-    }
-
-    /// A sync that has failed may have dropped the bytes, and must not be tried again.
-    async fn salvage(
-        &self,
-        _: &dyn SegmentWriter,
-        error: SheafError,
-    ) -> Result<Vec<Part>, SheafError> {
-        Err(error)
     }
 }

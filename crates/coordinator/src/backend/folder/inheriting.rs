@@ -19,7 +19,7 @@ const TASKS_A_NODE: usize = 6;
 /// This keeps the message that grants a task small.
 const MOST_SEGMENTS_A_TASK: usize = 256;
 
-fn bytes_in(segments: &[Arc<Segment>]) -> u64 {
+pub fn bytes_in(segments: &[Arc<Segment>]) -> u64 {
     segments.iter().map(|segment| segment.bytes).fold(0, u64::saturating_add)
 }
 
@@ -28,19 +28,28 @@ pub fn is_worth_sharing(attempt: &Attempt<'_>, inherited: &[Arc<Segment>]) -> bo
     attempt.pool.aggregators.len() > 1 && (is_much || inherited.len() > FEW_INHERITED)
 }
 
+/// Tasks of one `kind` that share the `segments` among the nodes.
+pub fn tasks_for(
+    attempt: &Attempt<'_>,
+    segments: &[Arc<Segment>],
+    kind: fn(Vec<Arc<Segment>>) -> Task,
+) -> Vec<PlannedTask> {
+    let task_count = TASKS_A_NODE * attempt.pool.aggregators.len();
+    let each = segments.len().div_ceil(task_count).clamp(1, MOST_SEGMENTS_A_TASK);
+    let task = |share: &[Arc<Segment>]| PlannedTask {
+        task: Arc::new(kind(share.to_vec())),
+        stats: CellStats { bytes: bytes_in(share), ..CellStats::default() },
+        owner: None,
+    };
+    segments.chunks(each).map(task).collect()
+}
+
 /// Gives those of the `inherited` that the nodes have left to the root, to be copied.
 pub async fn share_among_nodes(
     attempt: &mut Attempt<'_>,
     inherited: &[Arc<Segment>],
 ) -> Result<Vec<Arc<Segment>>, SheafError> {
-    let task_count = TASKS_A_NODE * attempt.pool.aggregators.len();
-    let each = inherited.len().div_ceil(task_count).clamp(1, MOST_SEGMENTS_A_TASK);
-    let task = |segments: &[Arc<Segment>]| PlannedTask {
-        task: Arc::new(Task::Inherit(segments.to_vec())),
-        stats: CellStats { bytes: bytes_in(segments), ..CellStats::default() },
-        owner: None,
-    };
-    let tasks = Vec::from_iter(inherited.chunks(each).map(task));
+    let tasks = tasks_for(attempt, inherited, Task::Inherit);
     let mut unsynced = Vec::new();
     for result in attempt.dispatch(&tasks, Domains::Local).await? {
         unsynced.extend(result?.segments);

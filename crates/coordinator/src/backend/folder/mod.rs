@@ -5,6 +5,7 @@ mod closing;
 mod drafts;
 mod inheriting;
 mod opening;
+mod read_back;
 mod readers;
 mod revising;
 mod saving;
@@ -84,6 +85,8 @@ struct OpenSave {
     replaces: u64,
     /// See [`KeptCheckpoint::lineage`].
     lineage: Option<Lineage>,
+    /// Whether some of it could not be [read back](read_back) in time.
+    is_unread: bool,
 }
 
 impl InFolder {
@@ -243,7 +246,11 @@ impl Backend for InFolder {
     async fn renew(&self, context: &Context, id: AttemptId) -> bool {
         // Waiting here would count as a folder that hangs, and so stop the clock that refuses the call.
         let renewed = self.try_renew(context, id).await;
-        renewed.inspect_err(|error| self.folder.note_failed_renewal(id.run, error)).unwrap_or(true)
+        match &renewed {
+            Ok(_) => self.folder.note_renewal(id.run),
+            Err(error) => self.folder.note_failed_renewal(id.run, error),
+        }
+        renewed.unwrap_or(true)
     }
 
     /// A file system cannot refuse a writer. [`Folder`] says why it need not.
@@ -318,6 +325,10 @@ impl Backend for InFolder {
         self.end_read_elsewhere(outcome.is_ok());
         self.abandon(id, outcome.clone().err().unwrap_or_else(|| Status::Conflict.because("")));
         outcome
+    }
+
+    fn note_save(&self, id: AttemptId, given: &FileName) {
+        self.folder.note_save(id, given);
     }
 
     async fn give_up(
@@ -449,14 +460,7 @@ impl Backend for InFolder {
     }
 
     async fn file(&self, context: &Context, name: &FileName) -> Result<File, SheafError> {
-        retrying(context, || self.folder.check()).await?;
-        let own = self.folder.checkpoints(name)?;
-        let record = retrying(context, || own.record()).await?;
-        if record != File::default() {
-            return Ok(record);
-        }
-        let elsewhere = self.folder.checkpoints_to_start_from(name).await?;
-        retrying(context, || elsewhere.record()).await
+        Ok(self.find_file(context, name).await?.1)
     }
 
     async fn remove(

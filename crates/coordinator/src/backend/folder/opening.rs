@@ -2,9 +2,10 @@
 
 use futures::future::try_join;
 use sheaf_core::folder::{Format, Found};
-use sheaf_core::records::{KeptCheckpoint, Purpose};
+use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status, timeouts};
 use sheaf_fs::within_from;
+use sheaf_store::Checkpoints;
 
 use super::{InFolder, OpenSave, retrying};
 use crate::Context;
@@ -43,6 +44,9 @@ impl InFolder {
             opened = attempt.retrying(|| own.open(number)).await;
         }
         let kept = opened?;
+        if number.is_none() {
+            attempt.retrying(|| self.folder.refuse_stale(file, &kept)).await?;
+        }
         if self.why_unrecorded(attempt.id.run).is_none() {
             // The read does not depend on this. Other programs' view of a flat file does.
             self.folder.finish_commit(file, kept.attempt).await.ok();
@@ -59,10 +63,30 @@ impl InFolder {
     ) -> Result<KeptCheckpoint, SheafError> {
         let elsewhere = self.folder.checkpoints_to_start_from(file).await?;
         let kept = attempt.retrying(|| elsewhere.open(number)).await?;
+        if number.is_none() {
+            attempt.retrying(|| self.folder.refuse_stale(file, &kept)).await?;
+        }
         if !attempt.only_finds {
             self.state.lock().reading_elsewhere = Some((file.clone(), (kept.number, kept.attempt)));
         }
         Ok(kept)
+    }
+
+    /// The checkpoints of `file` among which a restart would choose, and their record.
+    pub(super) async fn find_file(
+        &self,
+        context: &Context,
+        file: &FileName,
+    ) -> Result<(Checkpoints, File), SheafError> {
+        retrying(context, || self.folder.check()).await?;
+        let own = self.folder.checkpoints(file)?;
+        let record = retrying(context, || own.record()).await?;
+        if record != File::default() {
+            return Ok((own, record));
+        }
+        let elsewhere = self.folder.checkpoints_to_start_from(file).await?;
+        let record = retrying(context, || elsewhere.record()).await?;
+        Ok((elsewhere, record))
     }
 
     /// Ends a call, which may have been a read in `SHEAF_FROM`.
@@ -99,7 +123,7 @@ impl InFolder {
         let options = context.cluster.folder.unwrap_or_default();
         let newest = async || match attempt.may_inherit {
             true => own.newest().await,
-            false => own.newest_or_outline().await,
+            false => own.newest_to_follow().await,
         };
         let look = || try_join(newest(), own.policy(options));
         let (base, others) = attempt.retrying(look).await?;
@@ -148,9 +172,21 @@ impl InFolder {
     ) -> Result<Option<Found>, SheafError> {
         let elsewhere = self.folder.checkpoints_to_start_from(file).await?;
         let Some((number, saved_by)) = read else {
-            return attempt.retrying(|| elsewhere.newest()).await;
+            let newest = async || match attempt.may_inherit {
+                true => elsewhere.newest().await,
+                false => elsewhere.newest_or_outline().await,
+            };
+            let newest = attempt.retrying(&newest).await?;
+            if newest.is_none() {
+                attempt.retrying(|| self.folder.check_may_be_new(file)).await?;
+            }
+            return Ok(newest);
         };
-        match attempt.retrying(|| elsewhere.get(number)).await? {
+        let get = async || match attempt.may_inherit {
+            true => elsewhere.get(number).await,
+            false => elsewhere.get_or_outline(number).await,
+        };
+        match attempt.retrying(&get).await? {
             Some(found) if found.may_be((number, Some(saved_by))) => Ok(Some(found)),
             _ => Err(Status::Expired.because(format!(
                 "checkpoint {number} of {file}, which this job has read in SHEAF_FROM, has gone from there"

@@ -14,6 +14,7 @@ use sheaf_net::Step;
 use sheaf_store::{Save, Storage, WriteOptions};
 
 use super::inheriting::{FEW_INHERITED, is_worth_sharing, share_among_nodes};
+use super::read_back::as_spoilt_write;
 use super::revising::revised_by_another;
 use super::{InFolder, OpenSave};
 use crate::attempt::Attempt;
@@ -178,6 +179,13 @@ impl InFolder {
             save.check_inherited(&inherited).await
         };
         attempt.retrying(|| unless_overtaken(Some(&save), gather())).await?;
+        if open.leaves_only_one(attempt) {
+            let mut written = manifest.segments();
+            inherited.iter().for_each(|segment| _ = written.remove(&segment.id));
+            let written = Vec::from_iter(written.into_values());
+            let is_read = self.read_back(attempt, &save, &root, &written).await?;
+            self.update(attempt.id, |open| open.is_unread = !is_read);
+        }
         self.update(attempt.id, |open| open.objects = objects);
         Ok(root)
     }
@@ -214,7 +222,9 @@ impl InFolder {
         attempt: &Attempt<'_>,
         checkpoint: KeptCheckpoint,
     ) -> Result<Outcome, SheafError> {
-        let (OpenSave { base, objects, origin, replaces, .. }, save) = self.begun(attempt.id)?;
+        let (open, mut save) = self.begun(attempt.id)?;
+        let reads_back = open.leaves_only_one(attempt);
+        let OpenSave { base, objects, origin, replaces, is_unread, .. } = open;
         let checkpoint = KeptCheckpoint { replaces, ..checkpoint };
         let policy = attempt.file_policy.ok_or_else(out_of_turn)?;
         let earlier = base.as_ref().map(Found::numbers_so_far).unwrap_or_default();
@@ -222,13 +232,42 @@ impl InFolder {
         let keep_lost_with = base.filter(|_| !says_keep).and_then(|base| base.keep_lost_with());
         let description =
             Description { checkpoint, policy, earlier, objects, origin, keep_lost_with };
-        attempt
-            .lease()
-            .during(attempt.retrying(|| unless_overtaken(Some(&save), save.describe(&description))))
-            .await?;
-        attempt.retrying(|| save.rename(&description)).await?;
+        // Each further round needs another process to have waited for the turn, and not to have committed.
+        loop {
+            let describe = || unless_overtaken(Some(&save), save.describe(&description));
+            attempt.lease().during(attempt.retrying(describe)).await?;
+            let read_back = || Box::pin(save.read_back_description(&description));
+            if reads_back && (is_unread || !read_back().await.map_err(as_spoilt_write)?) {
+                save.put_off_expiry();
+            }
+            save = match attempt.retrying(|| save.rename(&description)).await {
+                Err(ended) if ended.status == Status::Conflict => {
+                    Box::pin(self.resume(attempt, &save, &description)).await?.ok_or(ended)?
+                }
+                renamed => break renamed?,
+            };
+        }
         let outcome = save.finish(&description).await;
         self.state.lock().saves.remove(&attempt.id);
         Ok(outcome)
+    }
+
+    /// The save as which `save` goes on, if it has only been put aside.
+    async fn resume(
+        &self,
+        attempt: &Attempt<'_>,
+        save: &Save,
+        description: &Description,
+    ) -> Result<Option<Arc<Save>>, SheafError> {
+        let next = Arc::new(save.successor());
+        let is_resumed = attempt.retrying(|| save.resume_as(&next)).await;
+        if is_resumed != Ok(true) {
+            next.abort_unused().await;
+            return is_resumed.map(|_| None);
+        }
+        self.update(attempt.id, |open| open.save = Some(next.clone()));
+        let prepare = || unless_overtaken(Some(&next), next.prepare_again(description));
+        attempt.lease().during(attempt.retrying(prepare)).await?;
+        Ok(Some(next))
     }
 }

@@ -7,6 +7,7 @@ use sheaf_core::folder::Format;
 use sheaf_core::image::{Manifest, Segment};
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{ByteRange, FileName, SheafError, Status};
+use sheaf_fs::within_from;
 use sheaf_store::Checkpoints;
 
 use super::opening::warn_of_unnoted_rot;
@@ -24,11 +25,9 @@ impl InFolder {
         file: &FileName,
         progress: Progress<'_>,
     ) -> Result<Vec<VerifyReport>, SheafError> {
-        retrying(context, || self.folder.check()).await?;
-        let checkpoints = self.folder.checkpoints(file)?;
         // Another round needs all the checkpoints to have expired while they were read.
         loop {
-            let record = retrying(context, || checkpoints.record()).await?;
+            let (checkpoints, record) = self.find_file(context, file).await?;
             if record == File::default() {
                 return Err(Status::NotCommitted.because(format!("{file} has no checkpoint")));
             }
@@ -60,7 +59,8 @@ impl InFolder {
         for kept in &record.checkpoints {
             let mut report = self.read_through(context, kept, progress).await;
             if is_flat && report.unreadable.is_none() {
-                let checked = retrying(context, || self.folder.check_holes(file, kept)).await;
+                let checked =
+                    retrying(context, || self.folder.check_holes(checkpoints, kept)).await;
                 report.unreadable = checked.err();
             }
             // The manifest need not name every file, and this also tells damage from a removal.
@@ -71,6 +71,7 @@ impl InFolder {
             }
             if let Some(damage) =
                 report.unreadable.as_ref().filter(|it| it.status == Status::Corrupt)
+                && within_from(&kept.root.dir).is_none()
                 && let Err(why) = checkpoints.note_rot_as_onlooker(kept.number, damage).await
             {
                 warn_of_unnoted_rot(file, &why);
@@ -78,6 +79,15 @@ impl InFolder {
             reports.push(report);
         }
         reports.sort_by_key(|report| report.checkpoint);
+        let is_own = record.checkpoints.iter().all(|kept| within_from(&kept.root.dir).is_none());
+        if is_flat
+            && is_own
+            && reports.iter().all(VerifyReport::is_intact)
+            && let Some(newest) = reports.last_mut()
+        {
+            let look = || self.folder.flaw_of_flat_file(file, &record.checkpoints);
+            newest.flat_file = retrying(context, look).await.unwrap_or_else(Some);
+        }
         reports
     }
 

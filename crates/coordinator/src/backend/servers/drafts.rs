@@ -11,7 +11,7 @@ use sheaf_core::records::{File, KeptCheckpoint, next_number};
 use sheaf_core::{AttemptId, Boot, Checkpoint, FileName, Report, RunId, SheafError, timeouts};
 use sheaf_format::Stored;
 use sheaf_net::Step;
-use sheaf_store::{SegmentWriter, Voucher};
+use sheaf_store::Voucher;
 
 use super::OnServers;
 use crate::attempt::Attempt;
@@ -85,7 +85,7 @@ impl Drafts for OnServers {
         start: DraftStart<'_>,
     ) -> Result<Revision, SheafError> {
         let mut blank = None;
-        if may_start_blank(owner.context, &start).await? {
+        if may_start_blank(&owner.context.for_job(), &start).await? {
             let lease = owner.lease();
             let root = lease.throughout(owner.make_durable(Manifest::default(), &[])).await?;
             blank = Some(KeptCheckpoint::blank(owner.id, root));
@@ -182,6 +182,7 @@ impl Drafts for OnServers {
         }
         let lease = owner.lease();
         owner.report.file_size = revision.checkpoint.size;
+        owner.note_shrinkage(&revision.checkpoint.root).await;
         let mut hold = Hold::new(&owner, &FileName::of_draft(draft), revision.checkpoint.clone());
         let durable = hold
             .with_checkpoint(&mut owner, |owner, newest| make_durable_copy(owner, newest).boxed());
@@ -253,13 +254,5 @@ impl Drafts for OnServers {
 
     fn unsealed_limit(&self, context: &Context) -> Option<Duration> {
         Some(timeouts::unsealed_object(&context.cluster))
-    }
-
-    async fn salvage(
-        &self,
-        writer: &dyn SegmentWriter,
-        _: SheafError,
-    ) -> Result<Vec<Part>, SheafError> {
-        writer.close().await
     }
 }

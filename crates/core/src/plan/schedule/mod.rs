@@ -6,15 +6,18 @@
 //!   need the node, and goes on with other tasks ([`UnreachableNodes`]).
 //! - An aggregator with nothing left takes the tail of the longest queue, unless that task is pinned and
 //!   its aggregator is trusted. Otherwise it races a grant that is overdue, and the loser is fenced.
+//! - A long grant is overdue only once it has stopped moving bytes: see `progress`.
 //!
 //! Dead, paused, cut-off and slow aggregators therefore all cost time and nothing else.
 
 mod candidates;
+mod progress;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use self::candidates::{Candidates, Giver, Standing, Taker};
+use self::progress::Progress;
 use super::census::CellStats;
 use super::unreachable::{UnreachableNodes, rest_after};
 use crate::{Cluster, Epoch, NodeId, timeouts};
@@ -24,6 +27,8 @@ const OVERDUE: f64 = 2.0;
 /// A pinned grant gets this many times as long. A rival would have to fetch the same bytes from the
 /// same node. That slows the node further, and helps only if its path to the servers is what is slow.
 const PINNED_OVERDUE: u32 = 4;
+/// A task says nothing of the pace of one that is over this many times larger. It may have ended in a cache.
+pub(crate) const COMPARABLE_SIZES: u64 = 8;
 /// The most tasks that an aggregator has memory for at once.
 const MAX_RUNNING: u64 = 6;
 /// How far an aggregator looks into a queue for a task that needs no node which it cannot reach.
@@ -87,6 +92,10 @@ pub struct Schedule {
     seconds_per_cost: Vec<f64>,
     /// The median of those, as it was when `deadlines` were last worked out anew.
     usual_pace: Option<f64>,
+    /// The cost of the largest finished task, and its pace.
+    largest_done: (u64, f64),
+    /// Of the running grants that have been asked about.
+    progress: BTreeMap<Epoch, Progress>,
     /// When each running grant is due to get a rival.
     deadlines: BTreeSet<(Duration, Epoch)>,
     /// The running grants by their tasks, each with its deadline.
@@ -139,6 +148,8 @@ impl Schedule {
             race_cost: Duration::ZERO,
             seconds_per_cost: Vec::new(),
             usual_pace: None,
+            largest_done: (0, 0.0),
+            progress: BTreeMap::new(),
             deadlines: BTreeSet::new(),
             by_task: BTreeMap::new(),
             candidates: Candidates::default(),
@@ -170,6 +181,11 @@ impl Schedule {
         self.tasks[task].is_pinned = true;
         self.aggregators[aggregator].queue.push_back(task);
         self.relist(aggregator);
+    }
+
+    /// Whether `task` has been [pinned](Self::pin).
+    pub fn is_pinned(&self, task: usize) -> bool {
+        self.tasks[task].is_pinned
     }
 
     /// Whether every task is done.
@@ -292,12 +308,25 @@ impl Schedule {
         if running == 1 && self.aggregators[grant.aggregator].is_quiet {
             return grant.since;
         }
-        let usual = self.usual_pace.map(|pace| pace * cost as f64);
-        let wait = usual.map_or(timeouts::FIRST_TASK_OVERDUE, |usual| {
-            Duration::from_secs_f64(usual * OVERDUE) + timeouts::TASK_GRACE
-        });
+        let usual = self.usual_pace.unwrap_or_default();
+        // Most nodes may have next to nothing.
+        let pace = if is_pinned { usual.max(self.largest_done.1) } else { usual };
+        let wait = Duration::from_secs_f64(pace * cost as f64 * OVERDUE) + timeouts::TASK_GRACE;
+        let wait = if self.knows_pace_of(grant.task) {
+            wait
+        } else {
+            wait.max(timeouts::FIRST_TASK_OVERDUE)
+        };
         let wait = if is_pinned { wait * PINNED_OVERDUE } else { wait };
-        grant.since + self.race_cost + wait * 4u32.pow((running - 1).min(8))
+        let progress =
+            self.progress.get(&grant.epoch).filter(|_| self.goes_by_progress(grant.task));
+        let awaited_until = progress.map(|progress| progress.awaited_until).unwrap_or_default();
+        let since = grant.since.max(self.last_move_of(grant.task));
+        awaited_until.max(since + self.race_cost + wait * 4u32.pow((running - 1).min(8)))
+    }
+
+    fn knows_pace_of(&self, task: usize) -> bool {
+        self.tasks[task].cost <= self.largest_done.0.saturating_mul(COMPARABLE_SIZES)
     }
 
     fn set_deadline(&mut self, epoch: Epoch) {
@@ -315,16 +344,28 @@ impl Schedule {
         own.map(|((_, epoch), _)| *epoch).collect()
     }
 
-    /// Counts a grant that took `pace` seconds for a unit of cost.
-    fn note_pace(&mut self, pace: f64) {
+    /// Counts a grant that `took` so long for a task of this `cost`.
+    fn note_pace(&mut self, cost: u64, took: Duration) {
+        let pace = took.as_secs_f64() / cost as f64;
+        let is_much_larger = cost / 2 > self.largest_done.0;
+        if cost > self.largest_done.0 {
+            self.largest_done = (cost, pace);
+        }
         let place = self.seconds_per_cost.partition_point(|other| *other < pace);
         self.seconds_per_cost.insert(place, pace);
         let median = self.seconds_per_cost[self.seconds_per_cost.len() / 2];
         let is_near = |usual: f64| (median - usual).abs() <= usual * PACE_STEP;
-        if self.running.len() > FEW_GRANTS && self.usual_pace.is_some_and(is_near) {
+        if self.running.len() > FEW_GRANTS
+            && self.usual_pace.is_some_and(is_near)
+            && !is_much_larger
+        {
             return;
         }
         self.usual_pace = Some(median);
+        self.set_all_deadlines();
+    }
+
+    fn set_all_deadlines(&mut self) {
         let epochs: Vec<_> = self.running.keys().copied().collect();
         epochs.into_iter().for_each(|epoch| self.set_deadline(epoch));
     }
@@ -344,6 +385,7 @@ impl Schedule {
 
     fn end(&mut self, epoch: Epoch) -> Option<Grant> {
         let grant = self.running.remove(&epoch)?;
+        self.progress.remove(&epoch);
         self.aggregators[grant.aggregator].running -= 1;
         self.aggregators[grant.aggregator].unreachable.trial.take_if(|trial| *trial == epoch);
         self.tasks[grant.task].running -= 1;
@@ -370,8 +412,7 @@ impl Schedule {
         self.aggregators[grant.aggregator]
             .unreachable
             .remove(|node| (self.needs)(grant.task, node));
-        let pace = (now - grant.since).as_secs_f64() / self.tasks[grant.task].cost as f64;
-        self.note_pace(pace);
+        self.note_pace(self.tasks[grant.task].cost, now - grant.since);
         self.relist(grant.aggregator);
         let rivals = self.revoke_all(self.grants_of(grant.task));
         for overtaken in rivals.iter().filter(|rival| rival.epoch < epoch) {
@@ -446,6 +487,20 @@ impl Schedule {
                 own.into_iter().for_each(|epoch| self.set_deadline(epoch));
             }
         }
+    }
+
+    /// The running grants whose tasks have an older one.
+    pub fn rivals(&self) -> Vec<Epoch> {
+        let pairs = self.by_task.keys().zip(self.by_task.keys().skip(1));
+        pairs.filter(|(older, newer)| older.0 == newer.0).map(|(_, newer)| newer.1).collect()
+    }
+
+    /// The store has no room for races. Gives all rivals, which the caller must withdraw and fence. From now on
+    /// a race has at least this [`cost`](Self::with_race_cost).
+    pub fn end_races(&mut self, cost: Duration) -> Vec<Grant> {
+        self.race_cost = self.race_cost.max(cost);
+        self.set_all_deadlines();
+        self.revoke_all(self.rivals())
     }
 
     fn revoke_all(&mut self, epochs: Vec<Epoch>) -> Vec<Grant> {

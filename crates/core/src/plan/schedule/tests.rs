@@ -154,3 +154,48 @@ fn a_quiet_aggregator_gets_tasks_if_all_others_have_failed() {
     schedule.set_quiet(|aggregator| aggregator == 0);
     assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1)]);
 }
+
+/// One pinned task that has begun, beside an idle aggregator.
+fn beside_an_idle_node() -> Schedule {
+    let mut schedule = Schedule::new(&[1], vec![vec![], vec![]], 1, Epoch(0));
+    schedule.pin(0, 0);
+    assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1)]);
+    schedule
+}
+
+#[test]
+fn a_long_grant_is_raced_only_once_it_has_stopped() {
+    let mut schedule = beside_an_idle_node();
+    for now in [12_000, 24_000, 36_000].map(at) {
+        assert_eq!(schedule.suspects(now, at(500)).len(), 1);
+        assert_eq!(grants(&mut schedule, now), []);
+        schedule.moved(Epoch(1), now..=now);
+        assert_eq!(grants(&mut schedule, now + at(11_999)), []);
+    }
+    assert_eq!(schedule.suspects(at(48_000), at(500)).len(), 1);
+    schedule.checked(Epoch(1));
+    schedule.moved(Epoch(1), at(35_999)..=at(36_001));
+    assert_eq!(schedule.suspects(at(48_002), at(500)), []);
+    assert_eq!(grants(&mut schedule, at(48_002)), [(1, 0, 2)]);
+}
+
+#[test]
+fn a_silent_grant_is_raced_and_loses_its_rival_when_it_is_at_work_again() {
+    let mut schedule = beside_an_idle_node();
+    schedule.suspects(at(12_000), at(500));
+    assert_eq!(schedule.suspects(at(12_500), at(500)), []);
+    assert_eq!(grants(&mut schedule, at(12_500)), [(1, 0, 2)]);
+    let withdrawn = [13_000, 13_500, 14_000].map(|now| schedule.moved(Epoch(1), at(now)..=at(now)));
+    assert_eq!(withdrawn.map(|rivals| rivals.len()), [0, 0, 1]);
+}
+
+#[test]
+fn a_full_store_ends_all_races_and_puts_off_the_next() {
+    let mut schedule = beside_an_idle_node();
+    assert_eq!(grants(&mut schedule, at(12_000)), [(1, 0, 2)]);
+    let rivals = schedule.end_races(at(20_000));
+    assert_eq!(Vec::from_iter(rivals.iter().map(|rival| rival.epoch)), [Epoch(2)]);
+    schedule.fenced(rivals[0]);
+    assert_eq!(grants(&mut schedule, at(31_999)), []);
+    assert_eq!(grants(&mut schedule, at(32_000)), [(1, 0, 3)]);
+}

@@ -3,6 +3,7 @@
 //! The root leaves its address in the catalog under the job's name. The servers keep no copy of it,
 //! so the root writes it again if the catalog loses it.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -50,8 +51,25 @@ impl Meeting for InCatalog {
         Ok(())
     }
 
+    /// Recording the run waits for silent servers, and so can miss a break between two outages of the
+    /// catalog. The other nodes only read, and see that break. The root must not give up while they go on.
     async fn start_run(&self, root: &Leader, run: RunId) -> Result<(), SheafError> {
-        ask_catalog(root, || self.publish(root, run)).await
+        let host = &root.context.host;
+        let too_late = host.now() + root.settings.lateness;
+        let has_returned = AtomicBool::new(false);
+        let publish = async {
+            loop {
+                match ask_catalog(root, || self.publish(root, run)).await {
+                    Err(_) if has_returned.swap(false, Relaxed) && host.now() < too_late => {}
+                    result => return result,
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = publish => result,
+            error = watch_outages(root, &has_returned) => Err(error),
+        }
     }
 
     /// Ends if the catalog was away for so long that other nodes may have given up on it.
@@ -106,6 +124,24 @@ impl Meeting for InCatalog {
 
     fn advice(&self, _: &Leader) -> String {
         String::new()
+    }
+}
+
+/// Reads the catalog as the nodes do that wait for the root, and ends when they would give up.
+/// Sets `has_returned` at the end of each outage.
+async fn watch_outages(root: &Leader, has_returned: &AtomicBool) -> SheafError {
+    let Context { host, ledger, .. } = &root.context;
+    loop {
+        host.sleep(timeouts::RENDEZVOUS_CHECK).await;
+        let has_failed = AtomicBool::new(false);
+        let read = || async {
+            let answer = ledger.rendezvous(&root.settings.job).await;
+            answer.inspect_err(|_| has_failed.store(true, Relaxed))
+        };
+        if let Err(error) = ask_catalog(root, read).await {
+            return error;
+        }
+        has_returned.fetch_or(has_failed.load(Relaxed), Relaxed);
     }
 }
 

@@ -205,21 +205,11 @@ impl InFolder {
 
 /// Tries for as long as a join waits for a catalog, unless the error cannot pass.
 async fn record_run(root: &Leader, run: RunId) -> Result<(), SheafError> {
-    let host = &root.context.host;
-    let deadline = host.now() + root.settings.link_silence();
-    let mut backoff = Backoff::up_to(timeouts::FOLDER_RETRY_PAUSE);
-    loop {
-        // The last try is one that began late: an earlier one may have hung for all that time.
-        let is_last = host.now() > deadline;
-        match root.context.start_run(&root.settings.job, run, root.settings.size).await {
-            Err(error) if error.status == Status::Unavailable && !is_last => {}
-            result => return result,
-        }
-        backoff.wait(host).await;
-    }
+    outlast_outage(root, || root.context.start_run(&root.settings.job, run, root.settings.size))
+        .await
 }
 
-/// Tries `write` now and then, and ends once it has failed several times in a row.
+/// Tries `write` now and then, and ends once it has kept failing.
 async fn keep_trying<F: Future<Output = Result<(), SheafError>>>(
     leader: &Leader,
     write: impl Fn() -> F,
@@ -230,12 +220,36 @@ async fn keep_trying<F: Future<Output = Result<(), SheafError>>>(
     let mut failures = 0;
     loop {
         host.sleep(with_jitter(host, pause)).await;
-        let written = outlast_refusal(leader, &write).await;
+        let written = match failures {
+            0 => outlast_refusal(leader, &write).await,
+            _ => outlast_outage(leader, || outlast_refusal(leader, &write)).await,
+        };
         (pause, failures) = match written {
             Ok(()) => (silence, 0),
-            Err(error) if failures >= retries_for(error.status) => return error,
+            // Either has been outlasted already.
+            Err(error) if failures > 0 || is_refusal(error.status) => return error,
             Err(_) => (timeouts::job_file_retry(silence), failures + 1),
         };
+    }
+}
+
+/// Repeats a `step` whose error may pass by itself, for longer than a rank may be silent. Tries that were
+/// seconds apart could miss the breaks between short outages, and take those for one long one.
+async fn outlast_outage<F: Future<Output = Result<(), SheafError>>>(
+    leader: &Leader,
+    step: impl Fn() -> F,
+) -> Result<(), SheafError> {
+    let host = &leader.context.host;
+    let deadline = host.now() + leader.settings.link_silence();
+    let mut backoff = Backoff::up_to(timeouts::FOLDER_RETRY_PAUSE);
+    loop {
+        // The last try is one that began late: an earlier one may have hung for all that time.
+        let is_last = host.now() > deadline;
+        match step().await {
+            Err(error) if error.status == Status::Unavailable && !is_last => {}
+            result => return result,
+        }
+        backoff.wait(host).await;
     }
 }
 
@@ -265,14 +279,4 @@ fn is_refusal(status: Status) -> bool {
 /// Between three quarters of `pause` and all of it, so that leaders do not move in step.
 fn with_jitter(host: &Host, pause: Duration) -> Duration {
     pause.mul_f64(0.75 + (host.random() % 256) as f64 / 1024.0)
-}
-
-/// An error that may pass by itself is retried for longer than a rank may be silent.
-fn retries_for(status: Status) -> u32 {
-    match status {
-        Status::Unavailable => 6,
-        // It has been outlasted already.
-        _ if is_refusal(status) => 0,
-        _ => 1,
-    }
 }

@@ -18,7 +18,12 @@ async fn begin_draft(temp: &TempFolder) -> StoredDraft {
     temp.folder.start_run(MEMBER, true).await.unwrap();
     let draft = temp
         .folder
-        .make_draft(RunId(100), attempt(1), &sheaf_core::FileName::new("f").unwrap())
+        .make_draft(
+            RunId(100),
+            attempt(1),
+            &sheaf_core::FileName::new("f").unwrap(),
+            crate::DraftUse::Creates,
+        )
         .await
         .unwrap();
     let members = vec![DraftMember { owner: MEMBER, overlay: 0, stage: Stage::InUse }];

@@ -96,6 +96,7 @@ forward! {
     make_dir(dir: &str) -> ();
     remove_dir(dir: &str) -> ();
     sync_dir(dir: &str) -> ();
+    sync_dir_to_read(dir: &str) -> bool;
     is_data_file(path: &str) -> bool;
     path_within(whole: &str) -> Option<String>;
     rename_unreachable(dir: &str) -> ();
@@ -109,8 +110,8 @@ forward! {
     Rights {}
     create_like(path: &str, model: &str) -> Arc<dyn OpenFile>;
     private_rights(path: &str) -> Option<Vec<u8>>;
-    close_like(dir: &str, goal: &str) -> ();
-    write_closed_like(path: &str, goal: &str, contents: [Vec<u8>]) -> ();
+    close_dir(dir: &str) -> ();
+    write_closed(path: &str, contents: [Vec<u8>]) -> ();
     restrict_like(path: &str, model: &str) -> ();
     take_rights(path: &str, model: &str) -> TakenRights;
     write_like(path: &str, model: &str, contents: [Vec<u8>]) -> ();
@@ -156,7 +157,7 @@ fn a_change_begins() {
 #[test]
 fn a_draft_is_made() {
     survives_any_two_tidyings(async |folder| {
-        folder.make_draft(RunId(2), attempt(1), &file()).await.map(drop)
+        folder.make_draft(RunId(2), attempt(1), &file(), crate::DraftUse::Creates).await.map(drop)
     });
 }
 

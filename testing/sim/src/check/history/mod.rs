@@ -271,7 +271,13 @@ impl History {
 pub fn check_promptness(world: &World, span: Span, entered: Duration, ending: Ended) {
     let now = world.now();
     let deadline = world.fault_log.deadline(span, entered, ending, now);
-    if let Some(deadline) = deadline.filter(|deadline| now > *deadline) {
+    let paused = world.executor.running().filter(|process| process.was_paused());
+    let has_just_woken = |deadline| {
+        paused.as_ref().is_some_and(|it| world.fault_log.has_slept_through(it.site, deadline, now))
+    };
+    if let Some(deadline) =
+        deadline.filter(|deadline| now > *deadline && !has_just_woken(*deadline))
+    {
         let description = format!("a call took {:?}, {:?} too long", now - entered, now - deadline);
         world.violate(Promise::Progress, description);
     }

@@ -11,7 +11,9 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
-use sheaf_core::folder::{CHECKPOINTS_SUFFIX, DAMAGED_DIR, OWN_DIR, RESERVE_DIR, work_dir_around};
+use sheaf_core::folder::{
+    CHECKPOINTS_SUFFIX, DAMAGED_DIR, OWN_DIR, RESERVE_DIR, ROT_NOTE, work_dir_around,
+};
 use sheaf_core::folder::{FROM_DIR, FromSight, Stamp};
 use sheaf_fs::{
     Data, FileKind, Names, OpenFile, OpenMode, ReadBack, Readers, if_present, make_names_durable,
@@ -163,8 +165,9 @@ impl Client {
 
     /// As [`Self::call`], for `work` that makes `path`. Verifying may leave a note of damage.
     async fn make<T: Send + 'static>(&self, path: &str, work: impl Work<T>) -> io::Result<T> {
-        let is_for_note =
-            [OWN_DIR, DAMAGED_DIR].contains(&path) || sheaf_fs::parent_dir(path) == DAMAGED_DIR;
+        let is_for_note = [OWN_DIR, DAMAGED_DIR].contains(&path)
+            || sheaf_fs::parent_dir(path) == DAMAGED_DIR
+            || path.contains(ROT_NOTE);
         // The driver verifies the copies of the folder.
         let verifies = self.process.name == "verify" || self.process.site == Site::Driver;
         match is_for_note && verifies {
@@ -711,6 +714,14 @@ impl Names for Client {
             Ok(())
         };
         self.call(false, sync).await
+    }
+
+    /// The simulator's one user can always sync the store, and no job saves to its `SHEAF_FROM`.
+    async fn sync_dir_to_read(&self, dir: &str) -> io::Result<bool> {
+        if check_changeable(dir).is_ok() {
+            self.sync_dir(dir).await?;
+        }
+        Ok(true)
     }
 
     /// There are no programs and no symbolic links, so every file is data.

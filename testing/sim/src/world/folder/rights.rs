@@ -9,12 +9,6 @@ use sheaf_net::InjectedBug;
 
 use super::{Client, Inode, Node};
 
-/// `goal` and the directories above it.
-fn way_to(goal: &str) -> Vec<String> {
-    let ends = goal.match_indices('/').map(|(end, _)| end).chain([goal.len()]);
-    ends.map(|end| goal[..end].to_owned()).collect()
-}
-
 impl Client {
     fn is_private(&self, inode: Inode) -> bool {
         self.world.folder.tree.lock().nodes[inode].is_private
@@ -57,14 +51,14 @@ impl Rights for Client {
         Ok(like.is_private.then(Vec::new))
     }
 
-    async fn close_like(&self, dir: &str, goal: &str) -> io::Result<()> {
-        let like = self.node_like(way_to(goal), InjectedBug::OpenDraft).await?;
-        self.restrict(dir, like).await
+    async fn close_dir(&self, dir: &str) -> io::Result<()> {
+        let is_private = !self.has_bug(InjectedBug::OpenDraft);
+        self.restrict(dir, Node { is_private, ..Node::default() }).await
     }
 
-    async fn write_closed_like(&self, path: &str, goal: &str, contents: Vec<u8>) -> io::Result<()> {
-        let like = self.node_like(way_to(goal), InjectedBug::OpenRecords).await?;
-        self.create_with(path, like, contents, true).await
+    async fn write_closed(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
+        let is_private = !self.has_bug(InjectedBug::OpenRecords);
+        self.create_with(path, Node { is_private, ..Node::default() }, contents, true).await
     }
 
     async fn restrict_like(&self, path: &str, model: &str) -> io::Result<()> {
@@ -95,8 +89,11 @@ impl Rights for Client {
             }
             Ok(())
         };
+        // The simulator has one user, so no change is missed.
         let client = self.clone();
-        Ok(TakenRights::Given(Some(Box::pin(async move { client.call(true, catch_up).await }))))
+        Ok(TakenRights::Given(Some(Box::pin(async move {
+            client.call(true, catch_up).await.map(|()| None)
+        }))))
     }
 
     async fn write_like(&self, path: &str, model: &str, contents: Vec<u8>) -> io::Result<()> {

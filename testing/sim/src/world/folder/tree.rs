@@ -133,7 +133,7 @@ pub struct Node {
     pub cached: Option<Contents>,
     /// When it was made or last written, by the tree's clock.
     pub modified: u32,
-    /// Whether a person has edited it, or changed its time.
+    /// Whether a person has edited it, or changed its time during a save.
     pub is_touched: bool,
     pub mark: Vec<u8>,
     /// Whether a byte of it has been damaged.

@@ -5,15 +5,15 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use sheaf_core::folder::{
-    CHECKPOINTS_SUFFIX, DESCRIPTION, DRAFTS_DIR, Description, Ticket, parse_checkpoint,
-    parse_object, parse_run, work_dir, work_dir_around,
+    CHECKPOINTS_SUFFIX, DESCRIPTION, DRAFTS, Description, Ticket, parse_checkpoint,
+    parse_draft_dir, parse_object, work_dir_around,
 };
-use sheaf_core::{AttemptId, ByteRange, Checkpoint, FileName, RunId, timeouts};
+use sheaf_core::{AttemptId, ByteRange, Checkpoint, RunId, timeouts};
 use sheaf_format::Stored;
 use sheaf_format::folder::from_file;
 
 use super::LONGEST_DELAY;
-use super::tree::{Inode, Name, Tree};
+use super::tree::{Inode, Name, ROOT, Tree};
 use crate::Promise;
 use crate::fault_log::Effect;
 use crate::world::{Process, Site, World};
@@ -112,8 +112,8 @@ impl Watch {
 
 /// The attempt whose directory was made at `path`.
 fn attempt_at(path: &str) -> Option<AttemptId> {
-    let (_, ticket) = path.rsplit_once("/save-")?;
-    Some(Ticket::parse(ticket)?.attempt)
+    let name = path.rsplit('/').next()?.strip_prefix("save-")?;
+    Some(Ticket::parse(name.split('@').next()?)?.attempt)
 }
 
 impl Tree {
@@ -151,9 +151,9 @@ impl Tree {
 
     /// The owners of the drafts that have a name for `file`.
     pub fn drafts_with(&self, file: Inode) -> Vec<RunId> {
-        let names = self.find(DRAFTS_DIR).map(|dir| self.walk(dir)).unwrap_or_default();
+        let names = self.walk(ROOT);
         let names = names.iter().filter(|(_, inode)| *inode == file);
-        names.filter_map(|(path, _)| parse_run(path.split('/').next()?)).collect()
+        names.filter_map(|(path, _)| Some(path.split('/').find_map(parse_draft_dir)?.0)).collect()
     }
 
     /// The numbers in `FILE.sheaf`, the oldest first, each with its directory.
@@ -273,8 +273,8 @@ impl World {
 
     /// Shows the model the record of a draft, if one has just been given the name `path`.
     fn follow_draft(&self, path: &str) {
-        let parts = Vec::from_iter(path.strip_prefix(DRAFTS_DIR).unwrap_or_default().split('/'));
-        let ["", draft, _, "records", name] = parts[..] else { return };
+        let parts = Vec::from_iter(path.split('/'));
+        let [.., DRAFTS, draft, "records", name] = parts[..] else { return };
         if name.starts_with("answer-") {
             return;
         }
@@ -283,18 +283,10 @@ impl World {
             let Some(inode) = tree.find(path) else { return };
             tree.decode(inode)
         };
-        match parse_run(draft).zip(record) {
-            Some((draft, record)) => self.history.observe_draft(self, draft, record),
+        match parse_draft_dir(draft).zip(record) {
+            Some(((draft, _), record)) => self.history.observe_draft(self, draft, record),
             None => self.violate(Promise::NoMixing, format!("DIR/{path} is no draft's record")),
         }
-    }
-
-    /// Whether a change has the turn of `file`, and has neither committed nor been aborted.
-    pub fn has_undecided_holder(&self, file: &FileName) -> bool {
-        let tree = self.folder.tree.lock();
-        let work = work_dir(file);
-        let Some(turn) = tree.find(&format!("{work}/turn")) else { return false };
-        tree.list(turn).any(|(ticket, _)| tree.find(&format!("{work}/save-{ticket}")).is_some())
     }
 
     /// The last change that a job or a command made to the name at `path`.

@@ -1,0 +1,67 @@
+//! Asking aggregators how their grants are getting on.
+//!
+//! A grant is asked about only while something hangs on the answer: a race, a refusal, or a late file.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sheaf_core::message::aggregator::GrantStatus;
+use sheaf_core::plan::Grant;
+use sheaf_core::{Epoch, timeouts};
+
+use super::Dispatch;
+
+/// So many grants are enough to tell whether a failing attempt still moves.
+const SAMPLE: usize = 8;
+
+#[derive(Default)]
+pub struct Checks {
+    /// When the grants that are watched are next asked about.
+    pub next_round: Duration,
+    /// When each question was asked that has yet to be answered.
+    asked: BTreeMap<Epoch, Duration>,
+}
+
+impl Dispatch<'_, '_> {
+    /// The grants to ask about now. The caller must report each to [`Self::checked`].
+    pub(super) fn grants_to_check(&mut self, now: Duration) -> Vec<Grant> {
+        let cluster = &self.attempt.context.cluster;
+        let interval = timeouts::progress_check(cluster);
+        let mut grants = self.schedule.suspects(now, interval);
+        if self.checks.next_round <= now {
+            self.checks.next_round = now + interval;
+            grants.extend(self.schedule.raced());
+            if self.attempt.retry.is_any_task_failing() {
+                let is_long = |grant: &&Grant| {
+                    self.schedule.is_pinned(grant.task)
+                        && now >= grant.since + timeouts::overdue_answer(cluster)
+                };
+                grants.extend(self.schedule.running().filter(is_long).take(SAMPLE));
+            }
+        }
+        grants.extend(self.grants_that_may_have_late_files(now));
+        grants.retain(|grant| {
+            let is_new = !self.checks.asked.contains_key(&grant.epoch);
+            self.checks.asked.entry(grant.epoch).or_insert(now);
+            is_new
+        });
+        grants
+    }
+
+    /// Takes what the aggregator of `grant` has said of it, if anything.
+    pub(super) fn checked(&mut self, grant: Grant, status: Option<GrantStatus>) {
+        let asked = self.checks.asked.remove(&grant.epoch);
+        let Some((asked, status)) = asked.zip(status) else { return };
+        self.schedule.checked(grant.epoch);
+        if let Some(ago) = status.last_move {
+            let now = self.attempt.context.host.now();
+            let at = asked.saturating_sub(ago)..=now.saturating_sub(ago);
+            let rivals = self.schedule.moved(grant.epoch, at);
+            self.withdraw_rivals(rivals);
+            if self.schedule.is_pinned(grant.task) {
+                self.attempt.retry.task_moved(ago);
+            }
+        }
+        self.restart_if_late(grant, status.late_file);
+    }
+}

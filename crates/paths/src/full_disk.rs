@@ -1,0 +1,71 @@
+//! Giving old versions up to a write of the job's that lacks room. [`crate::room_watch`] is for other writers.
+
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::path::Path;
+use std::sync::{Mutex, PoisonError};
+use std::time::Instant;
+
+use sheaf_core::timeouts;
+
+use crate::entry::Status;
+use crate::place::Place;
+use crate::replaced::{self, Pointer};
+use crate::{earlier, guard, offspring, writers};
+
+/// Removes the old versions that this process can find on the disk of the file that it is `writing`, and
+/// says whether the write is worth another try. A process that `is_rank` also takes other jobs' versions.
+pub fn free_room_for_write(writing: BorrowedFd, is_rank: bool) -> bool {
+    static FREED_AT: Mutex<Option<Instant>> = Mutex::new(None);
+    let mut freed_at = FREED_AT.lock().unwrap_or_else(PoisonError::into_inner);
+    let mut has_freed = false;
+    for (path, _) in replaced::remembered() {
+        let Some(place) = Place::at(&path).filter(|it| shares_disk(it, writing)) else { continue };
+        replaced::forget(&place);
+        replaced::remove_all(&place);
+        place.remove_empty_dirs();
+        // Even if another rank has been quicker.
+        has_freed = true;
+    }
+    for Pointer { place, draft } in offspring::inherited() {
+        has_freed |= shares_disk(&place, writing) && replaced::remove_one(&place, draft) > 0;
+    }
+    let mut places = writers::one_in_each_dir();
+    if is_rank {
+        // The versions may be those of closes in which this rank had no part.
+        let written = std::fs::read_link(format!("/proc/self/fd/{}", writing.as_raw_fd()));
+        places.extend(written.ok().and_then(|path| Place::at(&path)));
+        places.extend(Place::at(Path::new("any")));
+    }
+    for place in places.iter().filter(|place| shares_disk(place, writing)) {
+        has_freed |= replaced::free_room(place) > 0;
+    }
+    // Another rank's removal may still be under way, and Lustre frees the room only afterwards.
+    let is_room_coming = freed_at.is_some_and(|at| at.elapsed() < timeouts::PATH_ROOM_RETURN);
+    if !has_freed && !is_room_coming {
+        has_freed = give_up_copies(writing);
+    }
+    if has_freed {
+        *freed_at = Some(Instant::now());
+    }
+    has_freed || is_room_coming
+}
+
+/// The last resort is what stands beside the files that this process has open.
+fn give_up_copies(writing: BorrowedFd) -> bool {
+    let mut open = writers::all().into_iter().filter(|(place, _)| shares_disk(place, writing));
+    if open.any(|(place, job)| earlier::give_up(&place, job)) {
+        return true;
+    }
+    // A save that is left to MPI must fit wherever it would without Sheaf.
+    let guarded = writers::take_guarded(|place| shares_disk(place, writing));
+    guarded.iter().filter(|(place, owner)| guard::give_up_copy(place, *owner)).count() > 0
+}
+
+fn shares_disk(place: &Place, file: BorrowedFd) -> bool {
+    let device = place.dir.identity().map(|(device, _)| device);
+    // The subvolumes of Btrfs have devices of their own. Two disks are hardly both full and of one size.
+    let space = |found: rustix::fs::StatVfs| (found.f_blocks, found.f_bavail);
+    Status::of(file).is_ok_and(|found| Some(found.device) == device)
+        || rustix::fs::fstatvfs(file)
+            .is_ok_and(|it| Some(space(it)) == place.dir.space().ok().map(space))
+}

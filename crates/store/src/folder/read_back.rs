@@ -1,0 +1,68 @@
+//! Reading what a save has written and synced, from beneath the page cache.
+
+use std::sync::Arc;
+
+use sheaf_core::folder::{DESCRIPTION, Description};
+use sheaf_core::image::{Root, Segment};
+use sheaf_core::{SheafError, Status, timeouts};
+use sheaf_format::folder::to_file;
+
+use super::inherited::read_through;
+use super::{Folder, Save};
+
+impl Folder {
+    /// Fails unless the `segments` are whole in `dir`. `progress` is told the bytes of each.
+    pub async fn read_back_segments(
+        &self,
+        dir: &str,
+        segments: &[Arc<Segment>],
+        progress: &(dyn Fn(u64) + Sync),
+    ) -> Result<(), SheafError> {
+        let reader = self.uncached_reader(dir);
+        // One at a time, since a task has memory for one index.
+        for segment in segments {
+            read_through(&*reader, segment).await?;
+            progress(segment.bytes);
+        }
+        Ok(())
+    }
+
+    /// Fails unless the manifest at `root` and its list of arrays are whole in `dir`.
+    pub async fn read_back_root(&self, dir: &str, root: &Root) -> Result<(), SheafError> {
+        let reader = self.uncached_reader(dir);
+        reader.manifest(root).await?;
+        reader.list(root).await.map(drop)
+    }
+}
+
+impl Save {
+    /// Fails if the stored `description` differs from what was written. Says whether it could be read in time.
+    pub async fn read_back_description(
+        &self,
+        description: &Description,
+    ) -> Result<bool, SheafError> {
+        let folder = &self.change.folder;
+        let path = format!("{}/{DESCRIPTION}", self.dir());
+        let read = async {
+            folder.files.drop_cached(&path).await?;
+            folder.files.read_whole(&path).await
+        };
+        let Some(Ok(stored)) = folder.host.timeout(timeouts::FOLDER_FIRST_LATE_CALL, read).await
+        else {
+            return Ok(false);
+        };
+        if stored != to_file(description) {
+            return Err(Status::Corrupt.because(format!("{} is damaged", folder.files.show(&path))));
+        }
+        Ok(true)
+    }
+
+    /// Keeps the older checkpoints at the commit, because this one could not be read back.
+    pub fn put_off_expiry(&self) {
+        let file = &self.change.checkpoints.file;
+        tracing::warn!(
+            "the save of {file} could not be read back in time, so the older checkpoint stays"
+        );
+        self.progress.lock().is_unread = true;
+    }
+}

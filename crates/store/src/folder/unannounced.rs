@@ -1,0 +1,69 @@
+//! Finding the commit of a save whose [slot](super::runs) somebody has deleted.
+//!
+//! A free slot is taken to show that the call has not committed, and the run's loss then fills it. So nobody
+//! who has entered a save accepts such a loss without a look at the save's file. That look first aborts the
+//! save, so all who take it come to the same result.
+
+use sheaf_core::folder::Ticket;
+use sheaf_core::{AttemptId, FileName, SheafError, Status};
+
+use super::Folder;
+use super::change::prepared_tickets;
+use super::runs::Verdict;
+
+impl Folder {
+    /// Notes that this process enters the call `id`, which saves the file that its program spells as `given`.
+    pub fn note_save(&self, id: AttemptId, given: &FileName) {
+        self.entered_saves.lock().insert(id.run, (id.call, given.clone()));
+    }
+
+    /// The `verdict` on a call whose slot announces no save, unless it has committed all the same.
+    pub(super) async fn unless_committed(
+        &self,
+        id: AttemptId,
+        verdict: Verdict,
+    ) -> Result<Verdict, SheafError> {
+        let entered = self.entered_saves.lock().get(&id.run).cloned();
+        let entered =
+            entered.filter(|(call, given)| *call == id.call && given.draft_owner().is_none());
+        let (Verdict::Lost(_), Some((_, given))) = (&verdict, entered) else { return Ok(verdict) };
+        let find = async {
+            let file = self.stored_name(&given).await?;
+            let Some(success) = self.find_commit(id, &file).await? else { return Ok(None) };
+            Ok::<_, SheafError>(Some(self.with_flat_file(&file, id, success).await))
+        };
+        match find.await {
+            // No save gets as far as its commit under a name that is bad or closed.
+            Err(why)
+                if matches!(why.status, Status::Invalid | Status::Denied | Status::Corrupt) =>
+            {
+                Ok(verdict)
+            }
+            success => Ok(success?.unwrap_or(verdict)),
+        }
+    }
+
+    async fn find_commit(
+        &self,
+        id: AttemptId,
+        file: &FileName,
+    ) -> Result<Option<Verdict>, SheafError> {
+        // A commit is told by its attempt. Its ticket matters only while it has the turn.
+        let unknown = self.change(file, Ticket { attempt: id, nonce: 0 })?;
+        let is_own = |ticket: &Ticket| ticket.attempt == id;
+        let names = self.list(unknown.work()).await?;
+        for ticket in Vec::from_iter(prepared_tickets(&names).filter(is_own)) {
+            self.abort_in(unknown.work(), ticket).await?;
+        }
+        if let Some(holder) = self.holder_in(unknown.work()).await?.filter(is_own) {
+            return self.change(file, holder)?.abort_or_complete().await;
+        }
+        // Nearly always there is no commit. Names show that, and are on no target that may be stuck.
+        let Some(&newest) = unknown.checkpoints.numbers().await?.last() else { return Ok(None) };
+        let objects = unknown.checkpoints.objects(newest).await?.unwrap_or_default();
+        if objects.iter().all(|object| object.attempt != id) {
+            return Ok(None);
+        }
+        unknown.abort_or_complete().await
+    }
+}
