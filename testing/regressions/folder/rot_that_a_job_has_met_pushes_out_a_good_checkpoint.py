@@ -22,7 +22,8 @@ for format in ("segments", "flat"):
         before = tree(folder)
         require(folder.sheaf("verify", "f").returncode and folder.sheaf("export", "f", SCRATCH / "out").returncode, "no damage was found")
         # From here on, only the job's own note can keep the first checkpoint.
-        shutil.rmtree(folder.dir / ".sheaf/damaged")
+        [note] = folder.dir.glob("f.sheaf/2/damaged@*")
+        note.unlink()
         if tree(folder) != before:
             wrong.append(f"a command has written in the folder, in {format}")
         # The rot has changed the flat file too, so that it counts as its user's.
@@ -32,7 +33,7 @@ for format in ("segments", "flat"):
         expect(case, folder, 3, [1, 2, 3])
         expect(case, folder, 4, [3, 4])
         expect(case, folder, 5, [4, 5])
-        if list(folder.dir.glob(".sheaf/damaged/*")):
+        if [*folder.dir.glob(".sheaf/damaged/*"), *folder.dir.rglob("damaged@*")]:
             wrong.append(f"{case}, a note has outlived its checkpoint")
 
 folder = Folder(SHEAF_KEEP="3")

@@ -1,5 +1,5 @@
 /* Plays a storage target that is stuck for good. Every fifth file that gets a large write is on it.
- * With $STUCK_FIRST, only the first such file of each rank below that number is.
+ * With $STUCK_FIRST, only the first such file of each rank below that number is. The other ranks' syncs then take half a second.
  * $STUCK_AT says which call then never returns: the "first" large write, a "later" one, or the "sync". */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -8,6 +8,8 @@
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
+
+#include "fired.h"
 
 enum { MOST_FILES = 4096, LONGEST_PATH = 512 };
 
@@ -32,7 +34,9 @@ static int is_stuck(int file, int may_add) {
 }
 
 static void hang_if(const char *moment) {
-    while (!strcmp(getenv("STUCK_AT"), moment)) pause();
+    if (strcmp(getenv("STUCK_AT"), moment)) return;
+    fire(moment, "a large file");
+    for (;;) pause();
 }
 
 ssize_t pwrite64(int file, const void *bytes, size_t length, off_t offset) {
@@ -45,5 +49,7 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off_t offset) {
 
 int fsync(int file) {
     if (is_stuck(file, 0)) hang_if("sync");
+    /* A node that ends within an eighth of a second races the other's task before any file counts as late. */
+    if (getenv("STUCK_FIRST") && !is_among_first()) usleep(500000);
     return ((__typeof__(&fsync))dlsym(RTLD_NEXT, "fsync"))(file);
 }

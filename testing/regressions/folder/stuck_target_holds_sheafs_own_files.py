@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
-from kit import OK, SCRATCH, Folder, Hung, Job, MiB, Model, arm, deal, layout, require, shim, verdict
+from kit import OK, SCRATCH, Folder, Hung, Job, MiB, Model, arm, deal, found_in, layout, read_or_empty, require, shim, verdict
 
 SOURCE = Path(__file__).with_name("stuck_files.c")
 SIZE = 256 * MiB
@@ -19,7 +19,7 @@ whole, partial = layout(lists, SIZE), layout(few, SIZE)
 
 
 def sleepers(job):
-    return sum("pause" in (task / "wchan").read_text() for task in Path(f"/proc/{job.ranks[0].pid}/task").iterdir())
+    return sum("pause" in read_or_empty(place) for place in found_in(f"/proc/{job.ranks[0].pid}/task", "*/wchan"))
 
 
 def trouble_with(which, is_new_job):

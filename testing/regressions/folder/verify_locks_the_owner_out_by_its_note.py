@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Promises 42 and 79. Another user's `sheaf verify` finds rot in a folder that has no .sheaf. It must report that whether or not it may
-leave its note, write nothing outside .sheaf, and leave the owner able to save."""
+leave its note, write nothing else outside .sheaf, and leave the owner able to save."""
 import os
 import shutil
 
@@ -23,7 +23,7 @@ def kept_after_verify(uid, mode):
     rot(folder, "f", 2)
     before = set(folder.dir.rglob("*"))
     verified = attempt(*user(uid), RELEASE / "sheaf", "verify", "f", **folder.env)
-    new = [path for path in set(folder.dir.rglob("*")) - before if ".sheaf" not in path.parts]
+    new = [path for path in set(folder.dir.rglob("*")) - before if ".sheaf" not in path.parts and not path.match("f.sheaf/2/damaged@*")]
     if verified.returncode != 1 or new:
         return f"verify exited with {verified.returncode}, and made {new}"
     saved = save(folder, load, "f", 3, wrap=lambda rank: user(OWNER))

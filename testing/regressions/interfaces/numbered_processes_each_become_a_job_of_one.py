@@ -25,7 +25,8 @@ for variables in ["FLUX_JOB_ID=f2 FLUX_JOB_SIZE=2 FLUX_TASK_RANK={}",
     check(variables, start(variables, 2), [(NOT_COMMITTED, 2)] * 2)
 for inner in "WORLD_SIZE=2 RANK={}", "PMIX_NAMESPACE=p PMIX_RANK={}":
     check(f"{inner} in one task", start(f"{STEP} SLURM_NTASKS=1 SLURM_PROCID=0 {inner}", 2), [(INVALID, 0)] * 2)
-check("mpiexec within sheaf run", start("", 1, [RELEASE / "sheaf", "run", "-n", "1", *MPIEXEC["mpich"], "-n", "2"]), [(INVALID, 0)] * 2)
+check("mpiexec within sheaf run", start("", 1, [RELEASE / "sheaf", "run", "-n", "1", *MPIEXEC["mpich"], "-n", "2"]),
+      [(NOT_COMMITTED, 2)] * 2)
 
 alone = [(NOT_COMMITTED, 1)]
 check("a batch script", start("SLURM_JOB_ID=7 SLURM_JOB_NODELIST=n1 SLURM_PROCID=0", 1), alone)

@@ -40,9 +40,22 @@ MPIEXEC = {
                 "--mca", "oob_tcp_if_include", "lo", "--mca", "mpi_yield_when_idle", "1"],
     "mpich": [*OPEN_WORKDIR, "mpiexec.mpich"],
 }
+# Where logs go. The runner keeps that folder if the script fails.
+EVIDENCE = os.environ.get("EVIDENCE")
+RANKS_LOG = Path(EVIDENCE, "ranks.log") if EVIDENCE else os.devnull
+
+
+def remove_but_logs(folder):
+    """Removes a folder, once the logs near its top are among the evidence."""
+    for pattern in ["*.log", "*.err", "*.out", "log*", "log/*"] if EVIDENCE else []:
+        for log in found_in(folder, pattern):
+            with suppress(OSError):
+                shutil.copyfile(log, Path(EVIDENCE, f"{folder.name}.{log.name}"))
+    shutil.rmtree(folder, ignore_errors=True)
+
 
 SCRATCH.chmod(0o755)
-atexit.register(shutil.rmtree, SCRATCH, ignore_errors=True)
+atexit.register(remove_but_logs, SCRATCH)
 signal.signal(signal.SIGTERM, lambda *_: missed("stopped"))
 
 
@@ -68,11 +81,17 @@ def missed(why):
     sys.exit(2)
 
 
-def crashed(*error):
-    traceback.print_exception(*error)
-    print("missed: the script failed", flush=True)
+class Hung(Exception):
+    """Some ranks died, or did not answer within the job's patience."""
+
+
+def crashed(_kind, error, _trace):
+    """A call or a command that does not end is Sheaf's bug. Any other exception is the script's."""
+    traceback.print_exception(error)
+    is_hang = isinstance(error, (Hung, subprocess.TimeoutExpired))
+    print(f"BUG: a hang or a crash: {error}" if is_hang else "missed: the script failed", flush=True)
     atexit._run_exitfuncs()
-    os._exit(2)
+    os._exit(1 if is_hang else 2)
 
 
 sys.excepthook = crashed
@@ -89,6 +108,14 @@ def require_root(why):
     if os.geteuid() != 0:
         print(f"skipped: only root can {why}", flush=True)
         sys.exit(77)
+
+
+def fixture(name):
+    """The folder in the variable `name`. If `scripts/install-fixtures` had no means to make it, this exits with 78."""
+    if not os.path.isdir(os.environ.get(name, "")):
+        print(f"unequipped: {name} names no folder. See scripts/install-fixtures", flush=True)
+        sys.exit(78)
+    return Path(os.environ[name])
 
 
 def new_name(digits=6):
@@ -222,9 +249,28 @@ def slow_relay(address, delay):
     return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
+def start_of(pid):
+    """When the process with this id began, in ticks, or None if there is none."""
+    fields = read_or_empty(Path(f"/proc/{pid}/stat")).rpartition(")")[2].split()
+    return int(fields[19]) if fields else None
+
+
+class Pid(int):
+    """The id of one process. A busy machine gives a dead one's id to another within seconds, which must not get its signals."""
+
+    def __init__(self, number):
+        self.start = start_of(number)
+
+
+def is_gone(pid):
+    start = start_of(pid)
+    return start is None or (isinstance(pid, Pid) and start != pid.start)
+
+
 def send(pid, number):
-    with suppress(ProcessLookupError):
-        os.kill(pid, number)
+    if not is_gone(pid):
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
 
 
 def read_or_empty(path):
@@ -240,14 +286,16 @@ def found_in(folder, pattern):
 
 def descendants(pid):
     """A process, and all below it."""
+    if is_gone(pid):
+        return []
     children = [int(child) for task in found_in(f"/proc/{pid}/task", "*/children") for child in read_or_empty(task).split()]
-    return [pid] + [found for child in children for found in descendants(child)]
+    return [Pid(pid)] + [found for child in children for found in descendants(child)]
 
 
 def has_ended(pid):
     """A process shows as a zombie once its first thread has ended. Its ports and locks last until the others have."""
     status = read_or_empty(Path(f"/proc/{pid}/status"))
-    return not status or ("\nState:\tZ" in status and "\nThreads:\t1\n" in status)
+    return is_gone(pid) or ("\nState:\tZ" in status and "\nThreads:\t1\n" in status)
 
 
 def kill_and_wait(*pids):
@@ -257,14 +305,22 @@ def kill_and_wait(*pids):
     require(eventually(lambda: all(map(has_ended, pids)), 60), f"one of the processes {pids} does not end")
 
 
-def name_server():
-    """Starts one for MPICH's jobs to share, and gives the launcher's options for it."""
-    # This keeps the port from everybody else. The server can bind it too, since this does not listen.
+def held_port():
+    """A port that nobody else is given while this script runs. A server can bind it too, since its holder does not listen."""
     holder = socket.socket()
     holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     holder.bind(("", 0))
     atexit.register(holder.close)
-    port = holder.getsockname()[1]
+    return holder.getsockname()[1]
+
+
+def free_address():
+    return f"127.0.0.1:{held_port()}"
+
+
+def name_server():
+    """Starts one for MPICH's jobs to share, and gives the launcher's options for it."""
+    port = held_port()
     atexit.register(subprocess.Popen(["hydra_nameserver", "-port", str(port)]).kill)
     require(eventually(lambda: run("ss", "-Hltn", f"sport = :{port}"), 20), "the name server did not start")
     return ["-nameserver", f"localhost:{port}"]
@@ -357,7 +413,7 @@ class Cluster:
     def __exit__(self, *_):
         self.heal()
         attempt(RELEASE / "sheaf", "down", self.dir)
-        shutil.rmtree(self.dir, ignore_errors=True)
+        remove_but_logs(self.dir)
 
     def sheaf(self, *words, **env):
         return attempt(RELEASE / "sheaf", *words, **self.env | env)
@@ -367,7 +423,7 @@ class Cluster:
 
     def up(self):
         run(RELEASE / "sheaf", "up", self.dir, *self.flags, **self.env)
-        self.processes = [process for process in self.status()["processes"] if process["up"]]
+        self.processes = [process | {"pid": Pid(process["pid"])} for process in self.status()["processes"] if process["up"]]
 
     def role(self, role):
         return [process for process in self.processes if process["role"] == role]
@@ -389,10 +445,6 @@ class Cluster:
             flag.unlink()
 
 
-class Hung(Exception):
-    """Some ranks died, or did not answer within the job's patience."""
-
-
 # `status` and `number` are sets where the ranks disagree.
 Outcome = namedtuple("Outcome", "status number wrong seconds error")
 
@@ -400,7 +452,7 @@ Outcome = namedtuple("Outcome", "status number wrong seconds error")
 class Job:
     """Ranks of rank.c, in a `with`, which kills them at its end. `wrap(rank)` is a prefix for a rank's command."""
 
-    def __init__(self, store, ranks=4, nodes=2, patience=120, log=os.devnull, wrap=lambda rank: [], **env):
+    def __init__(self, store, ranks=4, nodes=2, patience=120, log=RANKS_LOG, wrap=lambda rank: [], **env):
         self.pipe, sink = os.pipe()
         self.pending, self.patience, self.ranks, self.answers = b"", patience, [], {}
         env = os.environ | store.env | {"SHEAF_JOB": uuid.uuid4().hex, "SHEAF_SIZE": str(ranks)} | env

@@ -1,6 +1,7 @@
 /* no_memory_for_the_layer CALLS AT_ONCE   Makes CALLS nonblocking collective writes of a byte each to "sheaf:f", and waits after each AT_ONCE.
  * Meanwhile malloc fails for the layer, and on its threads.
- * MPI itself gets its memory: without that it ends the job, also if there is no layer. */
+ * MPI itself gets its memory: without that it ends the job, also if there is no layer.
+ * With two more arguments, FROM and UNTIL, that begins once the file FROM exists, which FROM.ready then shows, and lasts until UNTIL does. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -32,6 +33,18 @@ void *calloc(size_t count, size_t size) { return UNLESS_REFUSED(__libc_calloc(co
 void *realloc(void *block, size_t size) { return UNLESS_REFUSED(__libc_realloc(block, size)); }
 int posix_memalign(void **block, size_t alignment, size_t size) { return (*block = UNLESS_REFUSED(__libc_memalign(alignment, size))) ? 0 : ENOMEM; }
 
+static void wait_for(const char *file) {
+    while (access(file, F_OK)) usleep(10000);
+}
+
+static void starve_from(const char *file) {
+    char ready[4096];
+    wait_for(file);
+    is_full = 1;
+    snprintf(ready, sizeof ready, "%s.ready", file);
+    fclose(fopen(ready, "w"));
+}
+
 int main(int count, char **words) {
     MPI_File file;
     int calls = atoi(words[1]), at_once = atoi(words[2]);
@@ -42,11 +55,13 @@ int main(int count, char **words) {
     MPI_Comm_size(MPI_COMM_WORLD, &size);
     if (MPI_File_open(MPI_COMM_WORLD, "sheaf:f", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file)) return 1;
     dprintf(1, "%d open ok\n", rank);
-    is_full = 1;
+    if (count > 4) starve_from(words[3]);
+    else is_full = 1;
     for (int call = 0; call < calls; call++) {
         code |= MPI_File_iwrite_at_all(file, call * size + rank, "a", 1, MPI_BYTE, &requests[call % at_once]);
         for (int i = 0; (call + 1) % at_once == 0 && i < at_once; i++) code |= MPI_Wait(&requests[i], MPI_STATUS_IGNORE);
     }
+    if (count > 4) wait_for(words[4]);
     is_full = 0;
     dprintf(1, "%d starved %s\n%d writes %s\n", rank, refusals ? "yes" : "no", rank, code ? "failed" : "ok");
     dprintf(1, "%d close %s\n", rank, MPI_File_close(&file) ? "failed" : "ok");

@@ -1,7 +1,6 @@
 #!/usr/bin/python3
 """Promise 12. Ranks 0 and 1 replace one file, and rank 3 another in a second directory. Ranks 2 and 4 open neither. The replaced versions
-must stay if any rank exits with 1, and go if none does. If nothing shows that all ranks have the layer, the others count only until
-they finalize."""
+must stay if any rank exits with 1, and go if none does. So it is if they never open a file together."""
 import itertools
 from concurrent.futures import ThreadPoolExecutor
 
@@ -41,7 +40,8 @@ int main(int count, char **words) {
 (SCRATCH / "some_save.c").write_text(SOURCE)
 CLIENTS = {flavour: program(flavour, SCRATCH / "some_save.c") for flavour in ["mpich", "ompio"]}
 # How the job runs, and the rank that fails.
-CASES = [("input", -1), ("input", 0), ("input", 2), ("input", 3), ("setting", -1), ("setting", 4), ("apart", -1), ("dies", 2)]
+CASES = [("input", -1), ("input", 0), ("input", 2), ("input", 3), ("setting", -1), ("setting", 4), ("apart", -1), ("apart", 2),
+         ("dies", 2)]
 
 
 def problem(flavour: str, how: str, failing: int) -> str | None:

@@ -38,8 +38,7 @@ with Cluster(servers=6, aggregators=0, flags=["--parity", 1]) as cluster:
         file, added = cluster.dir / "cluster.toml", (6, 7) if IS_CONTROL else (6, 7, 8)
         text = file.read_text()
         for number in added:
-            with socket.create_server(("127.0.0.1", 0)) as free:
-                text += f'\n[[servers]]\nid = {number}\naddress = "127.0.0.1:{free.getsockname()[1]}"\ndir = "data/server-{number}"\nretired = true\n'
+            text += f'\n[[servers]]\nid = {number}\naddress = "{free_address()}"\ndir = "data/server-{number}"\nretired = true\n'
         (cluster.dir / "new").write_text(text), (cluster.dir / "new").rename(file)
         start(*added)
         (cluster.dir / "new").write_text(text.replace("retired = true\n", "")), (cluster.dir / "new").rename(file)

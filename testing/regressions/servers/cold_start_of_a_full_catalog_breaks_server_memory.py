@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Promise 17: a storage server takes at most 512 MB, however much it stores.
-A whole cluster starts with a catalog of 80 MiB, and one save is refused. About one run in four passes the limit."""
+A whole cluster starts with a catalog of 80 MiB, and one save is refused."""
 import time
 
 from full_catalog import FullCluster

@@ -18,16 +18,16 @@ def save(cluster, name):
 
 def restart(cluster):
     cluster.sheaf("down", cluster.dir)
-    cluster.sheaf("up", cluster.dir)
+    cluster.up()
 
 
 with Cluster(4, 0) as cluster:
-    catalog = cluster.role("catalog")[0]
     folders = [cluster.dir / server["dir"] for server in cluster.role("server")]
     save(cluster, "before")
     # The first change after a start goes to the other file.
     restart(cluster)
     save(cluster, "saved-later")
+    catalog = cluster.role("catalog")[0]
     is_running = "RUNNING" in os.environ
     if not is_running:
         cluster.sheaf("down", cluster.dir)

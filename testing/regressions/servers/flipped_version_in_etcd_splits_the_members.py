@@ -44,6 +44,10 @@ with Cluster(4, 0, "etcd") as cluster:
 
     cluster.sheaf("up", cluster.dir)
     is_saved = saves(cluster, 2)
+    if "AWAITS_REPLACEMENT" in os.environ:
+        eventually(lambda: "so it is replaced" in read_or_empty(cluster.dir / "log/catalog-2.log"), 30)
+        # The member says so just before it ends its etcd.
+        time.sleep(2)
     if not is_saved:
         cluster.sheaf("recover")
         is_saved = saves(cluster, 2)

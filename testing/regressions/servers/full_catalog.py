@@ -1,15 +1,13 @@
 """A cluster whose catalog is full. Attributes no longer go there, so an earlier version has filled it: see make_full_catalog."""
 import os
 import re
-import signal
 import socket
 import sys
-import time
 from contextlib import suppress
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
-from kit import NO_SPACE, Cluster, attempt, client, require, run, send
+from kit import NO_SPACE, Cluster, attempt, client, kill_and_wait, require, run
 
 HERE = Path(__file__).resolve().parent
 
@@ -19,9 +17,11 @@ CLAIMS = []
 def claim_port():
     """A port that no outgoing connection is given, and that no other script takes while this one's server is down."""
     for port in range(61_000, 65_536):
-        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
+        with suppress(OSError):
             claim = socket.socket(socket.AF_UNIX)
             claim.bind(f"\0sheaf-full-catalog-{port}")
+            # Only once it is claimed, or the trial could keep another script's server from starting.
+            socket.create_server(("127.0.0.1", port)).close()
             CLAIMS.append(claim)
             return port
     require(False, "no port is free")
@@ -49,9 +49,7 @@ class FullCluster(Cluster):
 
     def restart_servers(self):
         """Their peaks then leave out the whole cluster's start, which cold_start_of_a_full_catalog_breaks_server_memory judges."""
-        for server in self.role("server"):
-            send(server["pid"], signal.SIGKILL)
-        time.sleep(1)
+        kill_and_wait(*[server["pid"] for server in self.role("server")])
         self.up()
 
     def peak_of_servers(self):

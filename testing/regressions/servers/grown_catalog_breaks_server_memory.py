@@ -18,15 +18,13 @@ def measure(step):
 
 with FullCluster() as cluster:
     measure("start")
-    # The whole cluster's start is an open bug, which must get no worse.
-    cold_start = peaks.pop("start")
     cluster.restart_servers()
     measure("restart")
     for number in (1, 2):
         cluster.destroy(cluster.role("catalog")[0])
         cluster.sheaf("up", cluster.dir, *cluster.flags)
-        require(cluster.sheaf("recover").returncode == 0, "the recovery failed")
+        recovery = cluster.sheaf("recover")
+        require(recovery.returncode == 0, f"the recovery failed: {recovery.stderr[-300:]}")
         cluster.up()
         measure(f"recovery {number}")
-    holds = max(peaks.values()) <= 512 and cold_start <= 600
-    verdict(holds, f"the largest server has peaked at {peaks} MB, and at {cold_start} in the cluster's start")
+    verdict(max(peaks.values()) <= 512, f"the largest server has peaked at {peaks} MB")

@@ -36,13 +36,5 @@ def hang(file):
     time.sleep(3)
 
 
-def free_address():
-    holder = socket.socket()
-    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    holder.bind(("127.0.0.1", 0))
-    atexit.register(holder.close)
-    return f"127.0.0.1:{holder.getsockname()[1]}"
-
-
 def until_whole(cluster):
     require(eventually(lambda: cluster.status()["degraded_bytes"] == 0, 90), "the cluster stays degraded")

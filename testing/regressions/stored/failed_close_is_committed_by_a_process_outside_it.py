@@ -28,7 +28,7 @@ def newest(steps, is_late):
             send(failing, signal.SIGSTOP)
         outage.switch(False)
         if not is_late:
-            eventually(lambda: not found_in(folder.dir, ".sheaf/drafts/*/*/records"), 30)
+            eventually(lambda: not found_in(folder.dir, "**/drafts/*/records"), 30)
         job.go("closed")
         # A close may also wait until the failing rank can answer for its open.
         eventually(lambda: job.of("second"), 5)

@@ -1,11 +1,13 @@
 /* hdf5_last_steps FILE VALUE STEP...   All ranks take these steps, and then return 0 from main.
  *   latest, together   ask for HDF5's newest format, and for collective writes of metadata
+ *   pages, persistent, shared   ask for pages, for a lasting record of free space, and for shared messages
  *   create, open       the first also makes the datasets a and b      a, b   fill that dataset with VALUE
  *   note               adds an attribute, which HDF5 only caches      show   prints the cells of a and b, or ? if they differ
  *   flush, close, remove, finalize, exit0, exit2                      later  leaves what follows the exit to a handler
  *   apart              has each rank open the file by itself           meet   waits for all ranks
  *   raw                opens FILE.raw through MPI-IO itself, and writes to it    unraw  closes that
  *   first-ends         has rank 0 finalize and return at once         wait   waits for a file named go
+ *   shut               calls H5close                                   drop   deletes the file $OLDER
  * With EARLY set, HDF5 starts before MPI, and so closes nothing in MPI_Finalize. */
 #include <hdf5.h>
 #include <stdio.h>
@@ -18,7 +20,7 @@
 enum { EACH = 200000 };
 static int rank, size, value, cells[EACH];
 static char *path, **steps;
-static hid_t settings, file;
+static hid_t settings, creation, file;
 static MPI_File raw;
 
 static void move(const char *name, int writes) {
@@ -32,7 +34,7 @@ static void move(const char *name, int writes) {
 }
 
 static void create(void) {
-    file = H5Fcreate(path, H5F_ACC_TRUNC, H5P_DEFAULT, settings);
+    file = H5Fcreate(path, H5F_ACC_TRUNC, creation, settings);
     hid_t space = H5Screate_simple(1, &(hsize_t){size * EACH}, NULL);
     for (int i = 0; i < 2; i++) H5Dclose(H5Dcreate(file, i ? "b" : "a", H5T_NATIVE_INT, space, H5P_DEFAULT, H5P_DEFAULT, H5P_DEFAULT));
 }
@@ -50,6 +52,9 @@ static void take_steps(void) {
     for (char *step; (step = *steps++);) {
         if (IS("latest")) H5Pset_libver_bounds(settings, H5F_LIBVER_LATEST, H5F_LIBVER_LATEST);
         if (IS("together")) H5Pset_coll_metadata_write(settings, 1);
+        if (IS("pages")) H5Pset_file_space_strategy(creation, H5F_FSPACE_STRATEGY_PAGE, 1, 1);
+        if (IS("persistent")) H5Pset_file_space_strategy(creation, H5F_FSPACE_STRATEGY_FSM_AGGR, 1, 1);
+        if (IS("shared")) H5Pset_shared_mesg_nindexes(creation, 1), H5Pset_shared_mesg_index(creation, 0, H5O_SHMESG_ALL_FLAG, 1);
         if (IS("apart")) H5Pset_fapl_mpio(settings, MPI_COMM_SELF, MPI_INFO_NULL);
         if (IS("meet")) MPI_Allreduce(MPI_IN_PLACE, &(int){0}, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
         if (IS("create")) create();
@@ -62,6 +67,8 @@ static void take_steps(void) {
         if (IS("remove") && rank == 0) remove(path);
         if (IS("raw")) write_raw();
         if (IS("unraw")) MPI_File_close(&raw);
+        if (IS("shut")) H5close();
+        if (IS("drop") && rank == 0) MPI_File_delete(getenv("OLDER"), MPI_INFO_NULL);
         if (IS("finalize")) MPI_Finalize();
         if (IS("first-ends") && rank == 0) exit(MPI_Finalize());
         while (IS("wait") && access("go", F_OK) != 0) usleep(10000);
@@ -82,6 +89,7 @@ int main(int count, char **words) {
     value = atoi(words[2]);
     steps = words + 3;
     settings = H5Pcreate(H5P_FILE_ACCESS);
+    creation = H5Pcreate(H5P_FILE_CREATE);
     H5Pset_fapl_mpio(settings, MPI_COMM_WORLD, MPI_INFO_NULL);
     take_steps();
     return 0;

@@ -1,4 +1,5 @@
-/* open_files write|read PREFIX FILES [close]   Each file is a field of small cells, which the ranks own in irregular runs.
+/* open_files write|scatter|read PREFIX FILES [close]   Each file is a field of small cells, which the ranks own in irregular runs.
+ * `scatter` writes the same field, with an independent call for each run.
  * `read` opens all the files, reads a few cells of each, and prints by how many bytes the ranks' private memory has grown. */
 #include <mpi.h>
 #include <stdio.h>
@@ -41,11 +42,20 @@ static void write_field(MPI_File file) {
     }
 }
 
+static void scatter_field(MPI_File file) {
+    srand(1);
+    for (int run = 0, at = 0; run < RUNS; run++) {
+        int length = 1 + rand() % LONGEST;
+        if (rand() % ranks == rank) check(MPI_File_write_at(file, at * CELL, cells, length, MPI_FLOAT, MPI_STATUS_IGNORE));
+        at += length;
+    }
+}
+
 int main(int count, char **words) {
     MPI_Init(&count, &words);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &ranks);
-    int writes = strcmp(words[1], "write") == 0, keeps_open = !writes && count == 4, total = atoi(words[3]);
+    int writes = strcmp(words[1], "read") != 0, keeps_open = !writes && count == 4, total = atoi(words[3]);
     MPI_File *files = calloc(total, sizeof *files);
     memset(cells, 1, sizeof cells);
     long growth = -private_bytes();
@@ -53,7 +63,7 @@ int main(int count, char **words) {
         char path[4096];
         snprintf(path, sizeof path, "%s%d", words[2], i);
         check(MPI_File_open(MPI_COMM_WORLD, path, writes ? MPI_MODE_CREATE | MPI_MODE_WRONLY : MPI_MODE_RDONLY, MPI_INFO_NULL, &files[i]));
-        if (writes) write_field(files[i]);
+        if (writes) (strcmp(words[1], "scatter") == 0 ? scatter_field : write_field)(files[i]);
         for (int read = 0; !writes && read < READS; read++)
             check(MPI_File_read_at(files[i], read * (2 * RUNS * CELL / READS), cells, 16, MPI_FLOAT, MPI_STATUS_IGNORE));
         if (!keeps_open) check(MPI_File_close(&files[i]));

@@ -12,7 +12,7 @@ def case(look):
     """Fails the open's look of that number. Gives what was read and committed, or None if there are fewer looks."""
     folder = Folder()
     take(folder, ["open a world new sheaf:f", "write_all a 0+ 100 o", "close a"])
-    settings = fault(folder, "* */.sheaf/drafts/*/records/*", at=LATER + look, errno=ENOENT)
+    settings = fault(folder, "* */drafts/*/records/*", at=LATER + look, errno=ENOENT)
     with Steps(folder, STEPS, **settings) as job:
         job.reach("synced")
         with open(settings["SHIM_COUNT"], "r+b") as counter:

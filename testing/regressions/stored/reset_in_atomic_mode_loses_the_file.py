@@ -18,7 +18,8 @@ def has_hub(pid):
 
 def case(mpi, resets):
     folder = Folder()
-    slow = fault(folder, "write *", at=10**9, errno=-2, SHIM_SLEEP=2)
+    release = SCRATCH / new_name()
+    slow = fault(folder, "write *", at=10**9, errno=-2, SHIM_SLEEP=2, SHIM_UNTIL=release)
     with Steps(folder, STEPS, mpi=mpi, **slow) as job:
         job.reach("ready")
         ranks = [pid for pid in descendants(job.process.pid) if read_or_empty(Path(f"/proc/{pid}/comm")).startswith("steps")]
@@ -31,6 +32,7 @@ def case(mpi, resets):
         require(len(found) == 1, f"rank 1 has these connections to rank 0: {found}")
         if resets:
             run("ss", "-K", "-t", "src", found[0][0], "dst", found[0][1])
+        release.touch()
         job.finish()
     return job.failures(), exported(folder, "f")
 

@@ -1,0 +1,37 @@
+"""Saves in place that end well or are cut short, for the scripts of this folder."""
+from in_place import move_copy_back
+from rig import MiB, Mpi, folder, require, runs, small_disk
+
+TOGETHER = "01/open,0,pair,w,rst 01/resize,0,0 01/write,0,a,0,8", "01/close,0"
+APART = "01/open,0,self,wc,rst barrier 0/put,0,a,0,8 0/close,0 barrier 1/put,0,a,8,4", "1/put,0,a,12,4 1/close,0"
+
+
+def usual():
+    return folder(rst=b"o" * 16)
+
+
+def full(is_linked=False):
+    where = small_disk("6m")
+    (where / "rst").write_bytes(b"o" * 4 * MiB)
+    if is_linked:
+        (where / "latest").hardlink_to(where / "rst")
+    return where
+
+
+def save(where, faults, steps):
+    job = Mpi("mpich", 3, where, steps, preload=faults).wait(100)
+    require(not job.hung and not job.errors, f"{steps}: {job}")
+
+
+def wrong_outcomes(cases):
+    """Each case has its folder, its faults, the steps before the crash and those after it, and what the restart's command must leave."""
+    wrong = []
+    for case, (make, faults, (start, end), due) in cases.items():
+        save(where := make(), faults, f"{start} {end}")
+        if runs(where / "rst") != "a16" or (where / "sheaf-incomplete").exists():
+            wrong.append(f"{case}: a whole save left {runs(where / 'rst')} among {[path.name for path in where.rglob('*')]}")
+        save(where := make(), faults, f"{start} barrier crash")
+        move_copy_back(where)
+        if runs(where / "rst") != due:
+            wrong.append(f"{case}: the command left {runs(where / 'rst')}")
+    return wrong

@@ -1,0 +1,16 @@
+/* LD_PRELOAD: a Lustre client that is evicted. It accepts a change to the draft of a file named rst, and loses it with no error.
+ * EVICTED_IN is "write" or "truncate". It strikes once in each process, or each time with EVICTED_ALWAYS. */
+#include "operations.h"
+
+enum { LUSTRE = 0x0BD00BD0 };
+
+long fault(struct operation *op) {
+    static _Atomic int losses;
+    if (is(op, getenv("EVICTED_IN")) && is_on(op, "*/sheaf-incomplete/rst.????????????????") && (losses++ == 0 || getenv("EVICTED_ALWAYS"))) {
+        fire("a lost change", path_of(op));
+        return is(op, "write") ? length_of(op) : 0;
+    }
+    long result = perform(op);
+    if (is(op, "statfs") && result == 0 && op->file_system) op->file_system->f_type = LUSTRE;
+    return result;
+}
