@@ -67,6 +67,7 @@ Older entries use words that the code has since dropped:
 | [going-back](going-back.md) | On servers, going back is one swap that takes effect once, however often it is tried |
 | [refusing](refusing.md) | A call has one clock for lack of servers, and only progress stops it |
 | [refusal-clock](refusal-clock.md) | A call is refused once it has lacked what it needs for a set time. It replaces that clock |
+| [one-deadline](one-deadline.md) | Every sign of a lack counts towards one deadline, which bounds the sum of all waits |
 | [hung-disks](hung-disks.md) | A server times its own disk, and counts as paused while that hangs |
 | [failed-disks](failed-disks.md) | Each confirmation reads from the disk itself, and a probe tells a failed disk from a bad object |
 | [lost-and-slow-servers](lost-and-slow-servers.md) | A late sync races a rebuild, and a slow disk is given few writes |
@@ -148,6 +149,7 @@ Older entries use words that the code has since dropped:
 | [new-user](new-user.md) | The README, followed on a machine with nothing installed |
 | [plain-tree](plain-tree.md) | The field's words, the checks apart from the product, and where a newcomer stumbled |
 | [test-time](test-time.md) | `make test` runs real processes in rounds, and the simulator beside them at idle priority |
+| [unreliable-scripts](unreliable-scripts.md) | Why regression scripts failed now and then, and what made each reliable |
 
 ## Measurements
 
@@ -159,5 +161,6 @@ Older entries use words that the code has since dropped:
 | [scale](scale.md) | 8,192 ranks on one machine, and 100,000 in a simulation |
 | [full-size](full-size.md) | 4 TB from 512 nodes, with 0.2 |
 | [cost-of-fixes](cost-of-fixes.md) | Full saves, partial saves and MPI-IO, before and after the fixes of bugs |
+| [long-saves-trial](long-saves-trial.md) | Paced saves of two minutes on tight disks, with each fault |
 | [recorded-checks](recorded-checks.md) | What the recorded check found, before and after those fixes |
 | [rows-outside-the-check](rows-outside-the-check.md) | The tests of the promises that it does not reach, other projects' tests, and chaos |

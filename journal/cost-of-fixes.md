@@ -132,3 +132,52 @@ The datasets are contiguous and hold doubles, and no type is converted.
 
 The large costs are where they were at 93c5782. In `segments`, a save of 2% now takes about as long as a full one, and took longer in two runs of three.
 No fix was timed alone. Nothing was measured on several machines or with a fault, nor MPI-IO on servers, on a file that exists, or reading.
+
+## After the fixes of servers' numbers, late answers and the clients
+
+58ee616e and 70ce4b0c took turns on one machine of 32 cores, three runs each. Its disk grew slower after the first run.
+
+| | 58ee616e | 70ce4b0c | |
+| --- | --- | --- | --- |
+| save of 2 GB, on 10 servers | 0.90, 1.30, 1.35 | 1.26, 1.32, 1.35 | within the noise |
+| save of 2 GB, `segments` | 0.72, 0.99, 1.02 | 0.97, 0.94, 1.06 | within the noise |
+| save of 2 GB, `flat` | 0.83, 1.15, 1.15 | 1.08, 1.10, 1.23 | within the noise |
+| its restart, on servers | 0.91, 1.12, 0.93 | 0.79, 0.86, 0.97 | no slower |
+| its restart, `segments` | 0.66, 0.91, 0.83 | 0.85, 0.79, 0.84 | within the noise |
+| its restart, `flat` | 0.57, 0.63, 0.65 | 0.69, 0.64, 0.70 | 9% longer |
+| save of 8 MB, on servers | 0.038, 0.038, 0.037 | 0.040, 0.040, 0.050 | 7% longer |
+| save of 8 MB, `segments` | 0.028, 0.026, 0.025 | 0.026, 0.029, 0.028 | 8% longer |
+| save of 8 MB, `flat` | 0.036, 0.034, 0.036 | 0.040, 0.038, 0.040 | 10% longer |
+| stored file, one collective write of 64 MiB a rank | 0.27, 0.26, 0.27 | 0.30, 0.30, 0.33 | 11% longer |
+| stored file, 16,384 independent writes of 4 KiB | 0.19, 0.18, 0.21 | 0.21, 0.22, 0.23 | 16% longer |
+| ordinary path, that collective write | 0.30, 0.26, 0.28 | 0.27, 0.29, 0.31 | the same |
+| ordinary path, those independent writes | 0.59, 0.66, 0.70 | 0.64, 0.65, 0.67 | the same |
+| a cold `sheaf up` of 64 servers | 0.31, 0.21, 0.24 | 0.55, 0.57, 0.60 | **2.3 times as long** |
+
+A save is the median that `sheaf bench -n 16 --nodes 4` gives, of 4 large saves or 40 small ones. MPI-IO is `bench/scripts/mpiio_calls.py` on four ranks of Open MPI.
+Only the fixes together were timed, and nothing with a fault or through Fortran.
+
+## After encryption and the read-back
+
+03348361 and 64b09199 took turns on one machine of 32 cores, three runs each. Both were release builds with 16 units of code generation. Times are in seconds.
+
+| | 03348361 | 64b09199 | |
+| --- | --- | --- | --- |
+| save of 2 GB, on 10 servers | 0.70, 1.12, 1.25 | 1.54, 1.80, 1.87 | **61% longer** |
+| save of 2 GB, `segments` | 0.71, 0.86, 0.91 | 0.78, 0.88, 0.85 | within the noise |
+| the same with `SHEAF_KEEP=1` | 0.79, 1.03, 1.02 | 1.40, 1.47, 1.47 | **44% longer** |
+| save of 2 GB, `flat` | 0.82, 0.92, 1.04 | 0.90, 1.05, 1.06 | 14% longer |
+| its restart, on servers | 0.75, 0.85, 1.24 | 0.64, 0.74, 0.74 | no slower |
+| its restart, `segments` | 0.64, 0.70, 0.75 | 0.71, 0.74, 0.71 | within the noise |
+| its restart, `flat` | 0.52, 0.65, 0.62 | 0.50, 0.54, 0.55 | no slower |
+| save of 8 MB, on servers | 0.031, 0.033, 0.034 | 0.043, 0.043, 0.043 | 30% longer |
+| save of 8 MB, `segments` | 0.023, 0.023, 0.022 | 0.030, 0.026, 0.026 | 13% longer |
+| the same with `SHEAF_KEEP=1` | 0.022, 0.022, 0.023 | 0.031, 0.032, 0.029 | 41% longer |
+| save of 8 MB, `flat` | 0.029, 0.030, 0.033 | 0.038, 0.034, 0.034 | 13% longer |
+| its restart, on servers | 0.032, 0.035, 0.034 | 0.040, 0.041, 0.041 | 21% longer |
+| its restart, `segments` | 0.016, 0.018, 0.019 | 0.020, 0.022, 0.021 | 17% longer |
+| its restart, `flat` | 0.016, 0.016, 0.018 | 0.022, 0.023, 0.023 | 44% longer |
+
+A save is the median that `sheaf bench -n 16 --nodes 4` gives, of 4 large saves or 40 small ones. All runs together took 25% more processor time.
+Where disks are the limit, a save on servers takes twice as long: a tester's paced save with 120 s of writes took 256 to 318 s, which is past the four minutes that the first user has.
+Only the fixes together were timed, on one machine. MPI-IO was not, nor its read-back on Lustre, nor the copy of a path that is left to MPI.

@@ -88,7 +88,7 @@ The simulator's excuse is gone, and `inherited-rot` rots whole stamps. A server 
 
 ## What is left
 
-- A look is a sample. A few bad sectors are found only by chance, by a read or by the scrub, and until then they are the one loss that a
-  checkpoint survives. Ruling them out would take reading all that a save inherits.
+- A look is a sample, so a commit now also [reads every part](bugs/spoilt-writes-were-confirmed.md). Sectors that go bad after that are found by a read or by
+  the scrub, and until then they are the one loss that a checkpoint survives.
 - A file system with a cache of its own, such as ZFS without direct I/O, may answer the read. Only the probe's sync then reaches the disk.
 - Dropping pages in place of direct I/O has not been tried on a device that fails.

@@ -42,7 +42,25 @@ A damaged image ends the turn and leaves the old file, or it would stop every sa
 At first the rights were compared only after a refusal. But a refused `chmod` that would only widen counts as done, so a change from 664 to 666 was still lost.
 The simulator has one user, and so never makes the copy. A script kills the colleague at three of its steps.
 
-## What remains
+A colleague's image may need no copy at the last look, and the `chmod` come just after that. This was lost with a warning, or in silence if it widened the rights.
+Now the copy follows: it takes its rights from the old file, which is still held open, and replaces the image in the same turn.
 
-No call renames a file and sets its rights at once. So a `chmod` between the last look and the rename reaches the old inode, whatever the design, and is lost if the process dies just then.
-A colleague's image that needed no copy at that last look cannot be changed afterwards either, and he is warned.
+## What no design can give
+
+A `chmod` between the saver's last look and its rename is lost if the job dies before its next call.
+
+1. The file must be replaced at one stroke, and the old checkpoint must not change. So the name moves to another inode in one call.
+2. Rights belong to the inode. No call moves a name on condition of the old inode's rights, and none passes them on as it moves one.
+3. No lock or lease holds up an owner's `chmod`. So one can come after any look and before that call. The saver cannot tell that run from one without it, and gives the new inode the same rights in both.
+4. The job may die just after the call. No process of Sheaf's is then left, and the rights are wrong in one of the two runs.
+
+| tried against this | why it fails |
+| --- | --- |
+| rename a file that only its owner may read, and open it afterwards | Every death there then locks the team out, and every save fails some readers. A widening `chmod` is still lost |
+| close the directory meanwhile, so that the `chmod` fails | It is the user's, and may be another's. A death leaves it closed. A `chmod` that has resolved its path, or an `fchmod`, gets through |
+| make the old file immutable | That needs root, and forbids the rename too |
+| make `DIR/FILE` a symbolic link | `chmod` follows it to the old inode, as before |
+| have the next job pass the change on, from the old image | The rights are wrong until then, which may be for ever. And it cannot know whether the user has since seen the mode and chosen it, so it could open a file days later |
+
+What holds is that the new file is whole, with the rights that the old one had just before that `chmod`, and that a second `chmod` lasts.
+[A script](../testing/regressions/folder/death_within_a_flat_rename_costs_more_than_a_chmod.py) checks that.

@@ -20,7 +20,7 @@ takes time in proportion to the ranks. If its limit on descriptors is below eigh
 
 The hub has no redundancy. It lives and dies with rank 0, without which the file cannot be committed anyway. A paused
 rank 0 makes the others wait. A request is never repeated, so a broken connection is an error, and never a pointer that moved twice.
-It is not encrypted, and neither is MPI, through which the same numbers and the secret travel.
+At first it was not encrypted, since MPI is not. Between machines [it now is](bugs/bytes-in-the-clear.md).
 
 ## The shared pointer
 

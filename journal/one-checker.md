@@ -50,7 +50,7 @@ On ordinary paths the last uses ROMIO, since Open MPI's default tears atomic wri
 
 `dead_draft_fills_disk` passed in the fifth review and failed at 3f5e5dc8, with interleaved pieces. The job waited 30 s to see that the other was dead,
 freed its draft, and then gave up without trying again. Nobody had noticed, because nothing ran the scenario.
-It is still open. Making room after the check of the time limit, in `DraftAccess::retrying`, so that a try always follows, was not enough.
+It was [fixed later](bugs/index-was-not-written-again.md). Making room after the check of the time limit, in `DraftAccess::retrying`, so that a try always follows, was not enough.
 Several writes make room at once, and the guess is that one tries again while another is still deleting.
 
 The script for `many_files` first failed, because redundancy was not back in 120 s. It had its data on a busy disk and asked for the status ten times a second.

@@ -25,7 +25,7 @@ A failing folder [no longer excuses a wait](bugs/call-never-returns-over-quota.m
 
 | excuse | why |
 | --- | --- |
-| Rot during a save or a close counts as the one loss | A collective save only samples what it has just written. No reading rules out rot a moment later |
+| Rot after the first syncs of a save or a close counts as the one loss | Each part is read once after those. No reading rules out rot a moment later |
 | So does rot in both copies of a server's stamp | That server cannot start again, and is lost |
 | A fault within 30 s of the last starts the 60 s again | Some calls can do with fewer servers than parity covers, and the log does not know which. For the same reason one moment with too few excuses `SHEAF_UNAVAILABLE` |
 | `closes` has no `MPI_Finalize` | That rule is in the MPI-IO layer, which the simulator does not run. `test_endings.py` checks it |

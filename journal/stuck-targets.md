@@ -73,7 +73,6 @@ The aim was at most 3 s more. Eight of the 58 saves missed it, five of them by l
 - Under `ulimit -v` the ordinary threads are used, so a stuck call keeps the job from exiting.
 - A save with too few tasks to compare waits 10 s, and a second for each 20 MiB.
 - A partial save reads what it inherits, and so waits for a target that holds any of that.
-- A task begins again from its first file. One that has dozens may meet the target every time: 13 of 100 seeds hung, where each of 12 ranks had 512 stripes.
 - Only shims have played the target. A file system that makes an unlink wait for a stuck write would hold up the commit.
 
 ## A look that is given up is no sign of being in touch
@@ -81,3 +80,17 @@ The aim was at most 3 s more. Eight of the 58 saves missed it, five of them by l
 A leader whose neighbour is quiet reads the run's `lost` file, to learn whether its own node is cut off. Doing without that file made the read
 end well on a node that was cut off, which then blamed its parent (seed 3681 of `flat`). A hint that is given up is now followed by a look at
 its name, which needs only the metadata server. An error in its place would have made a stuck target look like a cut.
+
+## A task of many files
+
+Such a task began again from its first file, and so could meet the target every time. That was taken for the cause of the hangs in `stuck-long-tasks`. It was one of three.
+
+| change | seeds that hung |
+| --- | --- |
+| A task that begins again *tries* each file with one synced page, and makes another if that takes 0.4 s. It uses no strands | 8 of 10 |
+| The restarts of others put off a task's first restart 16 times at most. Stuck tasks had held all windows, so no restart could help, and every limit doubled without end | 8 of 10, though a save now ended after 1,400 s |
+| The time that tasks waited in such a jam no longer counts as the file system's pace | 4 of 8. Each save ended, but seven took over 4,000 s together |
+| Once any task has begun again, that bound on first restarts holds even while the pace is unknown | 0 of 10. The seven saves took 70 to 2,600 s together |
+
+Such a save is still slow. Too few tasks end to show the pace, so the first restart comes after 10 s and a second for each 20 MiB.
+Trying every file of a job's later saves would end that. It was not built, because one needless restart would then cost those saves their strands.

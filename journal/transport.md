@@ -21,7 +21,7 @@ with the range in brackets. CPU is for both ends together. The
 
 Most of a call's time goes on waking another core. With both ends on one core it takes 11 or 12 µs.
 
-## The choice
+## The first choice
 
 Heads always travel in TLS 1.3 records. By default bulk follows its head on the same socket in the
 clear, which takes about half the processor time: it is written from the caller's buffers and read
@@ -43,6 +43,19 @@ top of `crates/net/src/os/frame.rs`.
 
 Where the last two are a worry, set `encrypt = true`, on every machine. Every process holds the
 same key, so whoever has it is trusted with everything. There is no post-quantum key exchange.
+
+## Sealed by default
+
+A relay then [read and changed a checkpoint](bugs/bytes-in-the-clear.md) under the default settings, and a folder had no setting to prevent it. So bulk is
+now sealed unless a site turns that off. These are three runs of the same program, in the optimised debug build, at a load of about 65 on 32 cores.
+
+| bulk travels | GB/s | CPU s/GB |
+| --- | --- | --- |
+| sealed by TLS, over TCP | 1.40 (1.30-1.43) | 1.13 (1.12-1.14) |
+| clear, with CRC-32C, over TCP | 2.81 (2.47-3.06) | 0.42 (0.39-0.44) |
+| clear, over a local socket | 4.29 (3.43-4.74) | 0.37 (0.33-0.38) |
+
+Sealing costs 0.7 processor seconds a GB for each hop, where the table above has 0.4, and halves what one link carries. The release build was not measured again.
 
 ## What it costs to be idle
 

@@ -12,7 +12,7 @@
 **Test.** `testing/regressions/paths/every_rank_setting_on_some_ranks_breaks_the_job`, and two tests of the setting in `test_paths.py`.
 
 **Cost.** With the setting, `MPI_Init` takes about 20 ms more for each doubling of the ranks (an estimate), and needs a shared name server to answer.
-Open MPI without a name service was not tried. A receive with `MPI_ANY_TAG` there might take a message of the meeting, in a job that then ends.
+Under Open MPI, [a program could receive a message of the meeting](any-tag-takes-the-layers-message.md).
 
 **A review of the fix** found that the limit, then 20 s, ended a right job whose rank had stalled (`late_rank_ends_a_job_without_a_name_service`).
 It is now `SHEAF_LATENESS`, with a warning after 20 s. So a job with a wrong setting ends after ten minutes.

@@ -17,6 +17,11 @@ In about half of the script's runs the first save still asks for `sheaf recover`
 A member whose head rots while it runs is found out only when no change comes between the two looks.
 The servers may have copied its history by then, so calls can still need `sheaf recover`. The contract promises progress only when a member dies, pauses or is cut off, and [the guide](../../docs/deploy.md) says what to do.
 
+**A further attempt did not end it.** Members now also count as differing if their heads have one version and two sound values, and a caller compares them before it calls the catalog outdated.
+Both causes were found by reading. The head's script still failed in 1 run of 30, and that run was not traced.
+The script that ends in `_for_good` then failed once in the gate. Its save succeeded, and a second after the member was replaced, a server had a change that the catalog lacked.
+So every export was refused. That fits the cause above, but it did not repeat in 17 runs, nor show in 18 on 03348361. It is now expected to fail sometimes.
+
 **Test.** `servers/flipped_version_in_etcd_splits_the_members`, `servers/flipped_version_of_the_head_splits_the_members`.
 
 **Cost.** The comparison after a cold start also reads the runs. Each member makes three reads a second. After a cold start, a process's first swap waits 2 s for a member that is silent.

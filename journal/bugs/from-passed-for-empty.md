@@ -14,4 +14,4 @@ The root's file tells the other nodes whether it has found that folder empty, an
 
 **Cost.** One more look in each call on that folder, and one at the join. The root's file has one more field.
 
-**Left.** A mount point that is bare on all nodes at the join is an empty run, for all that Sheaf can know.
+**Then.** A mount point that is bare on all nodes at the join passed for an empty run, until [that was refused too](any-directory-passed-for-a-store.md).

@@ -11,4 +11,7 @@ Any read of that byte fails, and every other caller still gets an error.
 
 **Test.** `stored/hdf5_cannot_recreate_a_file_without_its_description`.
 
-**Cost.** One `dladdr` for each `MPI_File_get_size` in such an open. An HDF5 that is linked statically is not recognised, and fails as before.
+**Cost.** One `dladdr` for each `MPI_File_get_size` in such an open.
+
+**A static HDF5** was not recognised. A tester of the known bugs showed that it failed on one rank, and hung on two. It is now known by `H5F_open` on the stack.
+In a stripped program, an open that may be its create gets that answer until its first write. The test is `stored/static_hdf5_cannot_recreate_a_file_without_its_description`.

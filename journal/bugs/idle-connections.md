@@ -7,7 +7,7 @@
 **Cause.** Each got half a second in one of 512 places, so an honest dial waited in the backlog for longer than its limit.
 
 **Fix.** While all places are taken, a caller that has not sent the first message of a handshake makes way after 50 ms. A flood of callers
-that do send it still gets the full grace: until they show the key, they cannot be told from a crowd of honest ones.
+that do send it got the full grace until [a later fix](flood-of-handshakes.md).
 
 **Test.** `interfaces/idle_connections_fail_a_save`.
 

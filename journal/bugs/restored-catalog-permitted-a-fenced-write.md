@@ -14,14 +14,14 @@ just as the cut ended. A write that the cut had held up reached the disk 4.6 s a
 **Cost.** After a restart of the catalog, writes wait until it is verified, which usually takes up to 2 s. After 4 s they are refused, and their tasks are tried again.
 An [independent write](independent-write-fails-while-the-catalog-is-away.md) through MPI-IO fails if there is no quorum to verify it for 35 s.
 
-## What remains
+## A fence that no server had copied
 
-Whoever fences does not wait for the servers' copies, which are made within a second. A catalog that goes back sooner, or while most servers cannot reach it, passes its verification.
-If its backup has the attempt open, a server that was not told of the fence takes the write. No fix has been tried, for these reasons:
+Whoever fences does not wait for the servers' copies. A catalog that went back before they were made passed its verification, and a server that had not been told took the write.
 
-- A server that was not told has no trace of the fence, and nor has the catalog. So the server cannot refuse that write unless it refuses those of every attempt that is open when the catalog restarts, which breaks promise 24.
-- The fence could wait for a quorum of copies (`Copies::Durable` in `Ledger::try_renew`). A revoked task goes to another aggregator only once it is fenced, so without a quorum the task would then stand still.
-  With a limit on that wait, the case in which most servers cannot reach the catalog remains.
+Only the process that opened the attempt still knows of such a fence. So each of its renewals now restates all its fences, and a catalog that has started anew permits no write of an attempt
+until it has had such a renewal (`ledger/own_attempts.rs`). Waiting for a quorum of copies in each fence was rejected: without a quorum, the revoked task would stand still.
 
-The write that is taken goes to an object of the revoked epoch, which no checkpoint names, and which is reclaimed.
-`a_fence_outlasts_a_catalog_that_goes_back_at_once` shows this, and is expected to fail.
+**Test.** `a_fence_outlasts_a_catalog_that_goes_back_at_once`.
+
+**Cost.** After a restart of the catalog, writes also wait for their coordinator's next renewal, which is due within 4 s. If the coordinator is paused or cut off from the catalog just then, they wait for it.
+An independent write through MPI-IO fails if that lasts for 35 s.

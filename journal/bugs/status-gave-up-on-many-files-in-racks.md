@@ -7,8 +7,8 @@
 
 **Cause.** The search for groups with two stripes in one domain read each checkpoint's manifest only after the one before. Repair makes the same search.
 
-**Fix.** It reads them in the batches that the rest of the count uses, and as few indexes at a time as before. The 7 s stay, so a very large or distant catalog can still outlast them.
+**Fix.** It reads them in the batches that the rest of the count uses, and as few indexes at a time as before. 10,000 checkpoints still outlasted the 7 s, so those now count from the last manifest that was read.
 
 **Cost.** A batch of manifests is in memory at once: 64, or about 1 MiB of them.
 
-**Test.** `testing/regressions/servers/status_gives_up_on_many_files_in_racks.py`
+**Test.** `testing/regressions/servers/status_gives_up_on_many_files_in_racks.py`, `servers/status_gives_up_on_a_large_catalog`.

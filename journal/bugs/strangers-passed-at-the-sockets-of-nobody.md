@@ -13,4 +13,5 @@ Such a user's `sheaf export`, `import` and `up` also took a stranger's file or f
 
 **Cost.** Such a user's processes take each other for strangers unless they share a namespace of process ids. Two such ranks on one node still joined and saved. `sheaf up` refuses him a folder that is root's or a symbolic link. Other users make no further call.
 
-**Not tested.** Kernels before 6.5 have no pidfd for a socket. There the peer's number is used, which could have passed to a process of this user's after the stranger's has ended.
+**Older kernels.** Those before 6.5 have no pidfd for a socket. There the peer's number was used, which may have passed to a process of this user's after the stranger's has ended.
+A shim that plays such a kernel showed it, as the first test's third case. There such a user's process now trusts only itself, so each of its ranks counts as a node.

@@ -12,7 +12,7 @@ Now call its ranks parts of two runs, whose other ranks are late. The same two p
 - To refuse a rank that is claimed twice does not help, since the second claim may come after the save. To wait for it would delay every join by `SHEAF_LATENESS`.
 - To compare parents, environments or starting times would refuse right runs, whose ranks differ in all of those.
 
-Runs are safe if each has its own name, as [launchers](../../docs/joining.md) but `pbsdsh` give them. `sheaf_join_comm` makes one up.
+Runs are safe if each has its own name, as [launchers](../../docs/joining.md) give them, or [else the join is refused](unnamed-launches-mixed.md). `sheaf_join_comm` makes one up.
 
 **Test.** `folder/ranks_numbered_by_hand_with_one_name_are_one_run`, and for launchers `interfaces/two_launches_of_one_name_mix`.
 

@@ -1,0 +1,17 @@
+# A checkpoint that is copied straight into the folder passes for none
+
+**Found by.** A tester of the fixes to folders.
+
+**Showed.** `cp -r run/ocean.sheaf new/` succeeds if `new` does not exist yet, and makes `new/70`. A restart there gets `SHEAF_NOT_COMMITTED`, on which a model starts from nothing.
+
+**Cause.** `refuse_misplaced` (crates/store/src/folder/naming.rs) looks only within `FILE.sheaf`, and here that level is the missing one.
+
+**Fix.** crates/store/src/folder/misplaced.rs looks in the file's own directory too, and in the numbered directories there. A description with objects beside it gives `SHEAF_INVALID`.
+The same copies were passed over in silence if an older checkpoint was found, here or in `SHEAF_FROM`. So a read of the newest, and an open through MPI-IO, now also refuse a misplaced one with a higher number.
+
+A description does not name its file. Beside an older checkpoint, a copy outside `FILE.sheaf` therefore counts only if it has the same size, so that a backup of another file stops no restart.
+A later copy of a file that has grown is still passed over there. A name such as `70.bad` does not count either, since that is how people go back.
+
+**Test.** `interfaces/checkpoint_copied_straight_into_the_folder_starts_the_model_cold`, `interfaces/misplaced_checkpoint_is_passed_over_for_an_older_one`.
+
+**Cost.** A read of the newest lists `FILE.sheaf` once more, and the directory above it.
