@@ -6,6 +6,8 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -39,13 +41,35 @@ void shim_note_reason(int outcome, const char *text, size_t length) {
 }
 
 /* Only one rank knows and prints why a collective call has failed. As a rule it then ends the job itself. */
-void await_reason(void) {
+static void await_anothers_reason(void) {
     enum { PATIENCE_SECONDS = 3 };
     bool explains_itself = last_error.class == MPI_ERR_NO_SUCH_FILE || last_error.class == MPI_ERR_FILE_EXISTS;
     if (last_error.class == MPI_SUCCESS || explains_itself || *last_error.reason) return;
     struct timespec end = last_error.time;
     end.tv_sec += PATIENCE_SECONDS;
     while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &end, NULL) == EINTR) continue;
+}
+
+static bool has_unread_bytes(int descriptor) {
+    struct stat status;
+    int bytes;
+    if (fstat(descriptor, &status) != 0 || !S_ISFIFO(status.st_mode)) return false;
+    return ioctl(descriptor, FIONREAD, &bytes) == 0 && bytes > 0;
+}
+
+/* MPICH's launcher exits as soon as it hears of an abort, and drops the output that it has yet to read. */
+static void await_launcher(void) {
+    /* A pipe that nobody reads must not keep the job alive. */
+    enum { PATIENCE_MILLISECONDS = 5000, PAUSE_MILLISECONDS = 5 };
+    for (int waited = 0; waited < PATIENCE_MILLISECONDS; waited += PAUSE_MILLISECONDS) {
+        if (!has_unread_bytes(STDERR_FILENO) && !has_unread_bytes(STDOUT_FILENO)) return;
+        usleep(PAUSE_MILLISECONDS * 1000);
+    }
+}
+
+void await_reason(void) {
+    await_anothers_reason();
+    await_launcher();
 }
 
 static int add_reason(int result, int code, char *text, int *length) {
@@ -139,6 +163,7 @@ static int fail_without_stand_in(MPI_Errhandler handler, int class) {
         handlers[i](&(MPI_File){MPI_FILE_NULL}, &changed);
         return HANDLER_CHANGES_CODE ? changed : class;
     }
+    if (handler == MPI_ERRORS_ARE_FATAL) await_reason();
     /* MPI calls the default handler for a deletion that fails, though with a code of its own. */
     MPI_Errhandler usual;
     PMPI_File_get_errhandler(MPI_FILE_NULL, &usual);

@@ -319,7 +319,8 @@ int fail_with_handler(MPI_Errhandler handler, int class);
  * second function calls it, if `code` is an error, and gives the code that the program is to get. */
 void defer_handler(bool is_wanted);
 int call_deferred_handler(int code, bool has_file);
-/* Before this rank ends the job. Gives another the time to print the reason for their last error. */
+/* Before this rank ends the job. Gives another the time to print the reason for their last error,
+ * and the launcher the time to read what this one has printed. */
 void await_reason(void);
 /* MPI's class for what a function of core.h returned. */
 int mpi_class(int outcome);
