@@ -99,3 +99,9 @@ There is no time from an idle machine yet, and so no gain for each change alone.
 | regression scripts | 541 | 1,532 s |
 
 The simulator, at idle priority, had not ended by then. One script, `servers/etcd_outgrows_the_reserve`, took 719 s, and so sets the floor after the release build.
+
+## The scripts by themselves
+
+With over 950 scripts, the third lane met a chance failure in nearly every run, and CI met three in one. Each was a race in Sheaf, and has its entry in [bugs/](bugs/).
+But the scripts plan their faults, and a starved server is one more that nobody planned. So they now start once the other parts have ended, at most 20 at a time on 32 cores.
+No script's limits, timing or workload changed. To look for such races, run `testing/regressions/run -j 32` on a busy machine.
