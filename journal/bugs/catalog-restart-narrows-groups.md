@@ -6,9 +6,16 @@
 
 **Cause.** A writer never again used a server that had refused it for being out of touch, unless no group was possible at all. So it went on with two servers.
 
-**Fix.** When more servers refuse than a group can do without, their stripes are sent to them again. A writer that most servers refuse fails, and does not
-narrow. No server is left out for more than 16 s (`core/hedge/out_of_touch.rs`).
+**A first fix was not enough.** It sent stripes again when more servers refused than a group can do without. CI then saw 1.49 times the size, and so did 5 of 12 runs
+on four cores, with the catalog away for 6 to 17 s. Refusals come one by one, so the first two servers were still left out, as was any whose time ran out just before the
+catalog's return. Every group on its way then lacked a server and was written again. The stripes of its first try stayed in the object, and they were most of the excess.
 
-**Test.** `servers/catalog_restart_swells_a_checkpoint_and_stops_later_saves`, and the tests of that file.
+**Fix.** A writer no longer guesses from the number or the age of refusals. It asks the other servers, with a write of no bytes. A server is left out only if it still refuses
+3 s after another was in touch. If none is, the stripe is sent again, and in the end the writer fails, which frees its room (`core/hedge/out_of_touch.rs`).
+Nor is a group given up while a hedge of another stripe holds the spare server that it needs (`core/hedge/write.rs`).
 
-**Cost.** If several servers are cut off from the catalog for good, a writer waits 8 s for them, and not 4, and tries them again every 16 s.
+**Test.** `servers/catalog_restart_swells_a_checkpoint_and_stops_later_saves`, the tests of those two files, and `store/tests/store/catalog_away.rs`, which tries 190 timings.
+
+**Cost.** If more servers are cut off from the catalog for good than a group can spare, a writer waits 8 s for them, and not 4, and tries them again every 16 s.
+
+**Not covered.** When two servers really are lost or cut off, the groups that are on their way are still written again, and their first tries keep their room.

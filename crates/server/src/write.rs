@@ -98,6 +98,10 @@ impl Server {
     ) -> Result<(), ServerError> {
         let bytes = cuts.iter().map(|cut| cut.bytes.len() as u64).sum();
         self.fences.admit(write.object).await?;
+        // A write of nothing only asks whether this server is in touch with the catalog, and must leave no file.
+        if cuts.is_empty() {
+            return Ok(());
+        }
         self.require_working_disk()?;
         self.seal_early().await;
         let ready = Arc::new(self.prepare(&write, cuts).await?);

@@ -12,7 +12,7 @@ mod stuck_files;
 mod write;
 
 pub use self::last_resort::LastResort;
-pub use self::out_of_touch::OutOfTouch;
+pub use self::out_of_touch::{AfterRefusal, OutOfTouch, RefusedStripe};
 pub use self::read::{FetchId, GroupRead, ReadAction, ReadEvent, StoreError, TimerId};
 pub use self::stuck_files::{Running, StuckFiles};
 pub use self::write::{GroupWrite, WriteAction};

@@ -1,8 +1,14 @@
 //! What a writer does about servers that refuse stripes because they cannot reach the catalog.
 //!
-//! A server that is cut off from the catalog is left out for a while. But if the catalog itself is away, all
-//! servers refuse, one after another. Leaving those out would put the rest of the segment on the few that were
-//! asked last, in groups so narrow that it takes twice its room. So their stripes are sent to them again.
+//! Leaving such a server out is costly. Each group that needs it is written again, and narrower, and what the
+//! first try had stored takes room for as long as the checkpoint is kept. If the catalog itself is away, all
+//! servers refuse, one after another, and it may come back at any moment. So neither the number of refusals nor
+//! their age shows that a server is cut off.
+//!
+//! # Invariants
+//!
+//! 1. A server is left out only if it has gone on refusing well after another was found to be in touch.
+//! 2. While none is, the stripe goes to the same server again. In the end the writer fails, and all its room is freed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,15 +20,36 @@ use crate::{Cluster, ServerId, timeouts};
 pub struct OutOfTouch {
     servers: usize,
     lookup: Duration,
-    shunning: Duration,
-    refusals: BTreeMap<ServerId, Refusals>,
+    catching_up: Duration,
+    memory: Duration,
+    refusals: BTreeMap<ServerId, Refusal>,
     has_stored: bool,
 }
 
 #[derive(Debug)]
-struct Refusals {
-    first: Duration,
-    shunned_until: Duration,
+struct Refusal {
+    counts_until: Duration,
+    is_cut_off: bool,
+}
+
+/// What has happened to one stripe that its server keeps refusing.
+#[derive(Debug, Clone, Copy)]
+pub struct RefusedStripe {
+    /// When it was first refused.
+    pub since: Duration,
+    /// When another server was first found to be in touch after that.
+    pub other_in_touch: Option<Duration>,
+}
+
+/// What to do with such a stripe.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum AfterRefusal {
+    /// Send it to the same server again.
+    SendAgain,
+    /// Its server is cut off from the catalog.
+    GoElsewhere,
+    /// No server reaches the catalog, so the writer fails.
+    Fail,
 }
 
 impl OutOfTouch {
@@ -31,7 +58,8 @@ impl OutOfTouch {
         Self {
             servers: cluster.in_service().count(),
             lookup: timeouts::fence_lookup(cluster),
-            shunning: timeouts::out_of_touch_server(cluster),
+            catching_up: timeouts::server_finds_catalog(cluster),
+            memory: timeouts::out_of_touch_server(cluster),
             refusals: BTreeMap::new(),
             has_stored: false,
         }
@@ -43,25 +71,39 @@ impl OutOfTouch {
         self.has_stored = true;
     }
 
-    /// Takes note of a refusal, and says whether to send the stripe to that `server` again. So many servers
-    /// are `dispensable`.
-    pub fn refused(&mut self, server: ServerId, dispensable: usize, now: Duration) -> bool {
-        let first = self.refusals.get(&server).map_or(now, |earlier| earlier.first);
-        self.refusals.insert(server, Refusals { first, shunned_until: now + self.shunning });
+    /// Takes note that `server` has refused a `stripe`.
+    pub fn refused(
+        &mut self,
+        server: ServerId,
+        stripe: RefusedStripe,
+        now: Duration,
+    ) -> AfterRefusal {
+        let stays_behind = stripe.other_in_touch.is_some_and(|at| now >= at + self.catching_up);
+        let is_cut_off = stays_behind || self.shuns(server, now);
+        self.refusals.insert(server, Refusal { counts_until: now + self.memory, is_cut_off });
         // A writer that fails loses all that it has stored.
-        let has_much_to_lose = self.has_stored && 2 * self.refusals.len() > self.servers;
-        let patience = if has_much_to_lose { 2 * self.lookup } else { self.lookup };
-        let sends_again = self.refusals.len() > dispensable && now < first + patience;
-        if sends_again {
-            let recent = self.refusals.values_mut().filter(|other| now < other.first + patience);
-            recent.for_each(|other| other.shunned_until = now);
+        let patience = if self.has_stored { 2 * self.lookup } else { self.lookup };
+        if is_cut_off {
+            AfterRefusal::GoElsewhere
+        } else if stripe.other_in_touch.is_some() || now < stripe.since + patience {
+            AfterRefusal::SendAgain
+        } else {
+            AfterRefusal::Fail
         }
-        sends_again
+    }
+
+    /// Whether `server` has lately refused a stripe. It then gets one only if a group needs it.
+    pub fn doubts(&self, server: ServerId, now: Duration) -> bool {
+        self.recent_refusal(server, now).is_some()
     }
 
     /// Whether `server` is to be left out just now.
     pub fn shuns(&self, server: ServerId, now: Duration) -> bool {
-        self.refusals.get(&server).is_some_and(|refusals| now < refusals.shunned_until)
+        self.recent_refusal(server, now).is_some_and(|refusal| refusal.is_cut_off)
+    }
+
+    fn recent_refusal(&self, server: ServerId, now: Duration) -> Option<&Refusal> {
+        self.refusals.get(&server).filter(|refusal| now < refusal.counts_until)
     }
 
     /// Whether most servers are left out. The writer must then fail, and not make do with the rest.
@@ -71,36 +113,44 @@ impl OutOfTouch {
 
     /// Lets `server` be tried again at once.
     pub fn forgive(&mut self, server: ServerId) {
-        self.refusals.entry(server).and_modify(|refusals| refusals.shunned_until = Duration::ZERO);
+        self.refusals.remove(&server);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::AfterRefusal::{Fail, GoElsewhere, SendAgain};
     use super::*;
     use crate::testing::cluster;
 
     const SECOND: Duration = Duration::from_secs(1);
+    const SERVER: ServerId = ServerId(0);
 
     #[test]
     fn one_server_that_is_cut_off_is_left_out_but_not_for_good() {
         let mut servers = OutOfTouch::new(&cluster(10, 0));
-        assert!(!servers.refused(ServerId(0), 1, SECOND));
-        assert!(servers.shuns(ServerId(0), 2 * SECOND));
-        assert!(!servers.shuns(ServerId(0), 20 * SECOND));
+        let stripe = RefusedStripe { since: SECOND, other_in_touch: Some(SECOND) };
+        assert_eq!(servers.refused(SERVER, stripe, 5 * SECOND), GoElsewhere);
+        assert!(servers.shuns(SERVER, 6 * SECOND));
+        assert!(!servers.doubts(SERVER, 24 * SECOND));
     }
 
     #[test]
     fn a_catalog_that_is_away_is_waited_for_but_not_for_ever() {
         let mut servers = OutOfTouch::new(&cluster(10, 0));
-        servers.stored(ServerId(0));
-        let mut all_refuse = |seconds| {
-            let now = seconds * SECOND;
-            let sent_again = (0..9).filter(|id| servers.refused(ServerId(*id), 1, now)).count();
-            (sent_again, servers.shuns(ServerId(0), now), servers.shuns_most(now))
-        };
-        assert_eq!(all_refuse(4), (8, false, false));
-        assert_eq!(all_refuse(8), (9, false, false));
-        assert_eq!(all_refuse(12), (0, true, true));
+        servers.stored(SERVER);
+        let stripe = RefusedStripe { since: 4 * SECOND, other_in_touch: None };
+        for (seconds, expected) in [(4, SendAgain), (8, SendAgain), (12, Fail)] {
+            assert_eq!(servers.refused(SERVER, stripe, seconds * SECOND), expected);
+            assert!(!servers.shuns(SERVER, seconds * SECOND));
+        }
+    }
+
+    #[test]
+    fn a_refusal_that_crosses_the_catalogs_return_is_not_held_against_its_server() {
+        let mut servers = OutOfTouch::new(&cluster(10, 0));
+        let stripe = RefusedStripe { since: 4 * SECOND, other_in_touch: Some(12 * SECOND) };
+        assert_eq!(servers.refused(SERVER, stripe, 13 * SECOND), SendAgain);
+        assert!(!servers.shuns(SERVER, 13 * SECOND));
     }
 }

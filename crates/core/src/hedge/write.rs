@@ -6,7 +6,8 @@
 //!
 //! 1. No server is sent one stripe twice, or two stripes that the group may come to name. The caller
 //!    chooses servers, and extends this rule to failure domains.
-//! 2. The write never waits for nothing: each stripe that is not stored has a request outstanding.
+//! 2. The write never waits for nothing: each stripe that is not stored has a request outstanding, or
+//!    waits for the loser of a race for another stripe.
 //! 3. Every request is answered at most once.
 
 use std::time::Duration;
@@ -155,9 +156,11 @@ impl GroupWrite {
         (0..self.stored.len()).filter(|index| self.awaits(*index))
     }
 
-    /// Whether some stripe is neither stored nor on its way to a server.
+    /// Whether some stripe is neither stored nor on its way, and no race is about to free a server for it. A group
+    /// that is given up is written again, and the stripes of its first try keep their room.
     fn is_stranded(&self) -> bool {
         self.unstored().any(|index| self.outstanding[index] == 0)
+            && self.unstored().all(|index| self.outstanding[index] <= 1)
     }
 }
 
@@ -225,6 +228,21 @@ mod tests {
         write.finished(2, Some(on(4)), 4 * SECOND).unwrap();
         write.finished(3, Some(on(4)), 4 * SECOND).unwrap();
         assert_eq!(next(&mut write, 5), Done([0, 1, 2, 4].map(on).into()));
+    }
+
+    #[test]
+    fn a_failed_stripe_waits_for_the_spare_server_that_a_hedge_has_taken() {
+        let mut write = write(2);
+        next(&mut write, 3);
+        write.hedge(SECOND);
+        assert_eq!(next(&mut write, 3), Send(vec![(0, ServerId(2))]));
+        write.finished(1, None, SECOND).unwrap();
+        assert_eq!(
+            [next(&mut write, 3), next(&mut write, 3)],
+            [Send(vec![]), Wait(Some(2 * SECOND))]
+        );
+        write.finished(0, Some(on(0)), SECOND).unwrap();
+        assert_eq!(next(&mut write, 3), Send(vec![(1, ServerId(2))]));
     }
 
     #[test]

@@ -14,12 +14,18 @@ pub fn fence_lease(cluster: &Cluster) -> Duration {
 }
 
 /// How long a write waits for its server to learn the fences from the catalog. The write is then
-/// refused, so that the writer can use another server.
+/// refused, so that the writer can find out whether another server would do.
 pub fn fence_lookup(cluster: &Cluster) -> Duration {
     suspect_after(cluster)
 }
 
-/// For how long a writer leaves out a server that has refused it for that reason. Each further try may cost
+/// How much longer than another a server may take to find a catalog that is back, before it counts as cut off.
+/// It is less than a [`fence_lookup`], so that one further refusal shows it.
+pub fn server_finds_catalog(cluster: &Cluster) -> Duration {
+    fence_lookup(cluster) * 3 / 4
+}
+
+/// For how long a writer leaves out a server that is cut off from the catalog. Each further try may cost
 /// it a [`fence_lookup`], but a segment may take minutes and must not stay narrow for all that time.
 pub fn out_of_touch_server(cluster: &Cluster) -> Duration {
     fence_lookup(cluster) * 4

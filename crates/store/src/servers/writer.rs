@@ -4,15 +4,18 @@
 //! [`Placing`] sees to it that a stripe that is late or refused goes to another server.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::{pending, ready};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use sheaf_core::extents::Extents;
-use sheaf_core::hedge::OutOfTouch;
+use sheaf_core::hedge::{AfterRefusal, OutOfTouch, RefusedStripe};
 use sheaf_core::image::{Blob, Group, Part, Stripe};
 use sheaf_core::message::server::{ServerError, Write};
 use sheaf_core::placement::Ticket;
@@ -30,6 +33,9 @@ use crate::{Progress, SegmentWriter, Untaken};
 /// Marks a part whose server restarted between two writes. No server has this boot, so none will
 /// seal the part.
 const MIXED_BOOTS: Boot = Boot(0);
+
+/// What came of one request to write.
+type Answer = Result<Result<Boot, ServerError>, LinkError>;
 
 /// What one server has been sent of the object.
 #[derive(Default)]
@@ -249,7 +255,8 @@ impl Writer {
         let has_restarted =
             |server| sent.get(&server).is_some_and(|sent| sent.boot == Some(MIXED_BOOTS));
         let is_quiet = |server| self.servers.peer(server).is_ok_and(|peer| peer.is_quiet(now));
-        let preferred = |server| usable(server) && !has_restarted(server) && !is_quiet(server);
+        let is_in_doubt = |server| is_quiet(server) || out_of_touch.doubts(server, now);
+        let preferred = |server| usable(server) && !has_restarted(server) && !is_in_doubt(server);
         let chosen = placement.choose_by(&self.shared_domains, count, beside, preferred, now);
         if chosen.len() == count {
             return chosen;
@@ -274,7 +281,7 @@ impl Writer {
             let stripe = Stripe { server, object, slot, checksum };
             let offset = u64::from(slot) * self.servers.cluster.stripe;
             let request = Write { object, offset, client: self.servers.client };
-            match self.send(server, &request, bytes, checksum).await {
+            match self.send(server, &request, bytes, checksum).await? {
                 Ok(Ok(boot)) => {
                     self.out_of_touch.lock().stored(server);
                     timed.note_answer();
@@ -305,32 +312,71 @@ impl Writer {
         }
     }
 
-    /// Sends a stripe to `server`, and again for as long as it is the catalog that seems to be away.
+    /// Sends a stripe to `server`, and again for as long as it may be the catalog that is away. Fails if that lasts.
     async fn send(
         &self,
         server: ServerId,
         request: &Write,
         bytes: Bytes,
         checksum: u32,
-    ) -> Result<Result<Boot, ServerError>, LinkError> {
+    ) -> Result<Answer, SheafError> {
         let Servers { host, cluster, .. } = &*self.servers;
-        loop {
+        let send_once = || {
             let parts = vec![bytes.clone()];
             let bulk = Bulk { parts, checksum: Some(checksum), ..Bulk::default() };
-            let (reply, _) = self.servers.peer(server)?.exchange(request, bulk).await?;
-            if reply != Err(ServerError::OutOfTouch)
-                || !self.out_of_touch.lock().refused(server, self.dispensable_servers(), host.now())
-            {
-                return Ok(reply);
-            }
-            // A server that has yet to claim its number refuses at once.
-            host.sleep(timeouts::server_reconnect(cluster)).await;
+            async move { Ok(self.servers.peer(server)?.exchange(request, bulk).await?.0) }
+        };
+        let is_out_of_touch = |answer: &Answer| matches!(answer, Ok(Err(ServerError::OutOfTouch)));
+        let mut answer = send_once().await;
+        if !is_out_of_touch(&answer) {
+            return Ok(answer);
         }
+        let stripe = Mutex::new(RefusedStripe { since: host.now(), other_in_touch: None });
+        let ask_others = async {
+            while !self.is_another_in_touch(server, request).await {
+                host.sleep(timeouts::server_reconnect(cluster)).await;
+            }
+            stripe.lock().other_in_touch = Some(host.now());
+            pending().await
+        };
+        let send_again = async {
+            while is_out_of_touch(&answer) {
+                let next = self.out_of_touch.lock().refused(server, *stripe.lock(), host.now());
+                match next {
+                    // A server that has yet to claim its number refuses at once.
+                    AfterRefusal::SendAgain => {
+                        host.sleep(timeouts::server_reconnect(cluster)).await
+                    }
+                    AfterRefusal::GoElsewhere => break,
+                    AfterRefusal::Fail => {
+                        self.servers.out_of_touch_refusals.fetch_add(1, Relaxed);
+                        let why = "too few storage servers can take writes: they are out of touch with the catalog";
+                        return Err(Status::Unavailable.because(why));
+                    }
+                }
+                answer = send_once().await;
+            }
+            Ok(answer)
+        };
+        // Boxed, so that only a stripe that is refused pays for the size of this.
+        Box::pin(async {
+            tokio::select! {
+                biased;
+                never = ask_others => never,
+                answer = send_again => answer,
+            }
+        })
+        .await
     }
 
-    /// How many servers it can leave out with little or no loss of room.
-    fn dispensable_servers(&self) -> usize {
-        self.servers.cluster.in_service().count().saturating_sub(self.full_width())
+    /// Whether a server outside the failure domain of `refuser` would take its `request`. They are sent no bytes.
+    async fn is_another_in_touch(&self, refuser: ServerId, request: &Write) -> bool {
+        let others = self.choose(self.full_width() + usize::from(self.parity), &[refuser]);
+        let mut answers = FuturesUnordered::new();
+        for server in others {
+            answers.extend(self.servers.peer(server).map(|peer| peer.call(request)));
+        }
+        answers.any(|answer| ready(matches!(answer, Ok(Ok(_))))).await
     }
 
     fn note<T>(&self, server: ServerId, change: impl FnOnce(&mut Sent) -> T) -> T {

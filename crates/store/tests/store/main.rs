@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod catalog_away;
 mod fencing;
 mod hedging;
 mod hung_disks;

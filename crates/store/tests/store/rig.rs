@@ -38,6 +38,7 @@ pub struct Disk {
     restarts: Mutex<u32>,
     stripes: Mutex<BTreeMap<(ObjectId, u64), Bytes>>,
     has_heard_of_fence: Mutex<bool>,
+    lacks_catalog: Watched<bool>,
 }
 
 impl Disk {
@@ -59,6 +60,14 @@ impl Disk {
 
     pub fn restart_before_seals(&self, count: u32) {
         *self.restarts.lock() = count;
+    }
+
+    pub fn set_lacks_catalog(&self, lacks: bool) {
+        self.lacks_catalog.update(|it| *it = lacks);
+    }
+
+    pub fn stripe_count(&self) -> usize {
+        self.stripes.lock().len()
     }
 
     pub fn has_heard_of_fence(&self) -> bool {
@@ -95,6 +104,11 @@ impl Disk {
         Router::new(self)
             .admitting(Budget::new(2 * STRIPE))
             .on(|disk, Incoming::<Write> { request, bulk, .. }| async move {
+                let in_touch = disk.lacks_catalog.wait_until(|lacks| !lacks);
+                disk.host.timeout(SUSPECT_AFTER, in_touch).await.ok_or(ServerError::OutOfTouch)?;
+                if bulk.is_empty() {
+                    return Ok(Boot(1));
+                }
                 disk.until_working().await;
                 let copy = Bytes::copy_from_slice(&bulk);
                 disk.stripes.lock().insert((request.object, request.offset), copy);
@@ -129,9 +143,18 @@ impl Rig {
         let (mut cluster, mut disks) = (Cluster::default(), vec![]);
         (cluster.parity, cluster.stripe) = (parity, STRIPE as u64);
         for id in (0..count).map(ServerId) {
-            let (state, sync_takes, restarts, stripes, has_heard_of_fence) = Default::default();
+            let (state, sync_takes, restarts, stripes, has_heard_of_fence, lacks_catalog) =
+                Default::default();
             let host = host.clone();
-            let disk = Disk { host, state, sync_takes, restarts, stripes, has_heard_of_fence };
+            let disk = Disk {
+                host,
+                state,
+                sync_takes,
+                restarts,
+                stripes,
+                has_heard_of_fence,
+                lacks_catalog,
+            };
             disks.push(Arc::new(disk));
             let address = format!("s{id}:1");
             let (dir, failure_domain, retired) = Default::default();
