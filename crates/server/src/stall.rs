@@ -2,6 +2,8 @@
 //!
 //! - The disk is stalled for as long as its *oldest* operation in progress stays the oldest. So a long
 //!   queue that moves is no stall, and one sync that is stuck is, whatever overtakes it.
+//! - But operations that begin together reach the disk in any order. So the stall also ends with one that
+//!   began together with the oldest, and has queued beside it. There are only so many of those.
 //! - Only time in which this process was awake counts, so a pause is not blamed on the disk.
 
 use std::collections::BTreeMap;
@@ -25,10 +27,15 @@ pub struct StallTimer {
 #[derive(Default)]
 struct State {
     operations_begun: u64,
-    running: BTreeMap<u64, DiskAccess>,
+    running: BTreeMap<u64, Running>,
     /// The length of the stall at the time `counted_at`.
     stall: Duration,
     counted_at: Duration,
+}
+
+struct Running {
+    access: DiskAccess,
+    began: Duration,
 }
 
 /// An operation that is in progress on the disk until this is dropped.
@@ -53,7 +60,7 @@ impl StallTimer {
         }
         state.operations_begun += 1;
         let number = state.operations_begun;
-        state.running.insert(number, access);
+        state.running.insert(number, Running { access, began: self.host.now() });
         DiskOperation { timer: self.clone(), number }
     }
 
@@ -61,9 +68,17 @@ impl StallTimer {
     /// That excuses only its own kind, or each listing of the folder would hide a stuck sync.
     pub fn note_progress(&self, access: DiskAccess) {
         let mut state = self.state.lock();
-        if state.running.values().next() == Some(&access) {
+        if state.running.values().next().is_some_and(|oldest| oldest.access == access) {
             self.restart(&mut state);
         }
+    }
+
+    /// Whether the disk may have had an operation that has just `ended` ahead of the `oldest`, in one queue.
+    fn was_queued_ahead(&self, ended: &Running, oldest: &Running) -> bool {
+        let together = 2 * self.limit / TICKS;
+        ended.access == oldest.access
+            && ended.began < oldest.began + together
+            && self.host.now() >= ended.began + together
     }
 
     fn restart(&self, state: &mut State) {
@@ -101,10 +116,13 @@ impl StallTimer {
 impl Drop for DiskOperation {
     fn drop(&mut self) {
         let mut state = self.timer.state.lock();
-        if state.running.keys().next() == Some(&self.number) {
+        let Some(ended) = state.running.remove(&self.number) else { return };
+        let has_queue_moved = state.running.first_key_value().is_none_or(|(number, oldest)| {
+            self.number < *number || self.timer.was_queued_ahead(&ended, oldest)
+        });
+        if has_queue_moved {
             self.timer.restart(&mut state);
         }
-        state.running.remove(&self.number);
     }
 }
 
@@ -123,6 +141,24 @@ mod tests {
         host.sleep(Duration::from_secs(1)).await;
         timer.note_progress(DiskAccess::Other);
         assert_eq!(timer.stall(), Duration::from_secs(1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_queue_that_moves_in_another_order_is_no_stall_but_later_work_hides_nothing() {
+        let host = Host::new(TestMachine::new(0));
+        let each = Duration::from_secs(1);
+        let timer = StallTimer::new(&host, &Cluster::default());
+        let _oldest = timer.begin(DiskAccess::Other);
+        for operation in Vec::from_iter((0..4).map(|_| timer.begin(DiskAccess::Other))) {
+            host.sleep(each).await;
+            assert_eq!(timer.stall(), each);
+            drop(operation);
+        }
+        for count in 1..5 {
+            let _later = timer.begin(DiskAccess::Other);
+            host.sleep(each).await;
+            assert_eq!(timer.stall(), count * each);
+        }
     }
 
     /// At 5 MiB/s, the last of 32 stripes waits for longer than `suspect_after`.
