@@ -126,8 +126,12 @@ int sheaf_load(sheaf_job *job, const char *file, uint64_t *checkpoint, const she
                size_t count);
 
 /* For bindings whose variables can move. 0 if the block is empty, in static memory or on this
- * thread's stack. Otherwise a hash of samples of its bytes, which need not be mapped any more. */
+ * thread's stack. Otherwise a hash of its bytes. They need not be mapped any more, but no other
+ * thread may free them meanwhile. */
 uint64_t sheaf_memory_mark(const sheaf_array *array);
+
+/* For the same bindings. The index of an array whose memory this thread has freed, or else `count`. */
+size_t sheaf_find_freed(const sheaf_array *arrays, size_t count);
 
 /* What a save in the background reads from. */
 enum {

@@ -78,8 +78,8 @@ module sheaf
     type(sheaf_array) :: array
     ! From sheaf_memory_mark, when it was added.
     integer(c_int64_t) :: mark = FIXED
-    ! Where the stack ended then.
-    integer(c_intptr_t) :: stack_end = 0
+    ! The thread that added it, and where its stack ended then.
+    integer(c_intptr_t) :: thread = 0, stack_end = 0
     logical :: has_served = .false.
     character(kind=c_char, len=:), allocatable :: name, refusal
     type(held_text), allocatable :: dimensions(:)
@@ -267,7 +267,17 @@ module sheaf
       type(sheaf_array) :: array
     end function
 
+    integer(c_size_t) function c_find_freed(arrays, count) bind(c, name="sheaf_find_freed")
+      import
+      type(sheaf_array) :: arrays(*)
+      integer(c_size_t), value :: count
+    end function
+
     type(c_ptr) function c_last_error() bind(c, name="sheaf_last_error")
+      import
+    end function
+
+    integer(c_intptr_t) function pthread_self() bind(c)
       import
     end function
 
@@ -601,13 +611,10 @@ contains
         "it was added. Add it in a procedure, and give that to each save or load as add_fields")
     end do
     of_call = layout
-    frame = 0
-    if (present(add_fields)) then
-      ! Under -flto a direct call may be inlined, and its frame would then hold the model's live variables.
-      not_inlined = c_funloc(run_in_own_frame)
-      call c_f_procpointer(not_inlined, run)
-      call run(add_fields, of_call, frame)
-    end if
+    ! Under -flto a direct call may be inlined, and its frame would then hold the model's live variables.
+    not_inlined = c_funloc(run_in_own_frame)
+    call c_f_procpointer(not_inlined, run)
+    call run(add_fields, of_call, frame)
 
     allocate(arrays(length(of_call)))
     do at = 1, size(arrays)
@@ -615,20 +622,34 @@ contains
       if (.not. listed%has_served) then
         if (has_gone(listed, frame)) call refuse(listed, "has not outlived add_fields " // &
           "as it was added: it is a local variable or a compiler's copy, or has been changed")
+      else if (listed%mark == FIXED) then
+        ! Two threads' stacks cannot be compared.
+        if (listed%thread == pthread_self()) then
+          if (has_gone(listed, frame)) call refuse(listed, "has not outlived the procedure that " // &
+            "added it: it is a local variable or a compiler's copy")
+        end if
       end if
       arrays(at) = listed%array
       arrays(at)%name = c_loc(listed%name)
       if (allocated(listed%refusal)) arrays(at)%refusal = c_loc(listed%refusal)
     end do
+
+    ! Freed memory may look untouched until the call itself reuses it.
+    at = int(c_find_freed(arrays, length(of_call))) + 1
+    if (at > size(arrays)) return
+    listed => of_call%variables(at)
+    call refuse(listed, "has not outlived add_fields: it is a local variable or a compiler's copy, " // &
+      "and has been freed")
+    arrays(at)%refusal = c_loc(listed%refusal)
   end subroutine
 
   ! Runs `add_fields`, and gives an address on the stack below which nothing outlives that.
   recursive subroutine run_in_own_frame(add_fields, layout, frame)
-    procedure(adding) :: add_fields
+    procedure(adding), optional :: add_fields
     type(sheaf_layout), intent(inout) :: layout
     integer(c_intptr_t), intent(out) :: frame
     integer, target :: marker
-    call add_fields(layout)
+    if (present(add_fields)) call add_fields(layout)
     frame = address(c_loc(marker))
   end subroutine
 
@@ -817,6 +838,7 @@ contains
     if (layout%c_order) call reverse(new%array)
     if (present(dimensions)) call name_axes()
     if (.not. allocated(new%refusal)) new%mark = c_memory_mark(new%array)
+    new%thread = pthread_self()
     new%stack_end = address(c_loc(axes))
     call enter(layout, new)
 

@@ -21,8 +21,8 @@ If the procedure takes a `pointer, intent(in)`, no copy is made, and the save re
 Whatever accepts a pointer accepts the copy, which is a true target until the procedure returns. Only an interface for allocatables alone would be safe, and it could not save most models' variables.
 The standard forbids this copy for a `target` of assumed shape, so the fix belongs in the compiler.
 
-**With [`add_fields`](fortran-swap-before-the-first-save.md)**, a copy on the stack that is made within that procedure is always refused, since its frame has ended. Two cases stay: a copy on the stack before the call, and one on the heap within `add_fields`.
-A local allocatable of `add_fields` fares like the second (`interfaces/fortran_saves_a_freed_local_of_add_fields`).
+**With [`add_fields`](fortran-swap-before-the-first-save.md)**, a copy on the stack that is made within that procedure is always refused, since its frame has ended. So is [one on the heap](fortran-saves-a-freed-local-of-add-fields.md).
+One case stays: a copy on the stack that is added outside `add_fields`.
 
 **A wrong guess.** We argued that no fix exists, since neither can be told from a variable. A tester refuted that: a fix need not tell them apart, because the copy is right while `add` runs.
 Either design below would also have to refuse the stack outside `add_fields`. Neither is built.
@@ -31,6 +31,9 @@ Either design below would also have to refuse the stack outside `add_fields`. Ne
 | --- | --- |
 | a save takes the bytes within `add`, and a load runs `add_fields` again to deliver them | The tester's prototype works. It holds every variable twice, which promise 18 forbids |
 | `add` hashes all the bytes, and the save fails unless those that it has sent have that hash | A hash on every path by which a rank's bytes leave it, and a vote before the commit. A load needs something else |
+
+**Why the stack is not refused.** gfortran keeps even a main program's small arrays there, and with `-fopenmp` all of them. `examples/heat` adds three through a procedure, just as the faulty program adds its copy.
+`add` gets the same descriptor from both, and the save finds the bytes unchanged in both. So any check that refuses the one refuses the other, and with it most programs that follow the guide.
 
 **Test.** `interfaces/fortran_saves_a_compilers_copy` shows it, and `interfaces/fortran_layout_saves_what_outlives_it` the ways around it.
 

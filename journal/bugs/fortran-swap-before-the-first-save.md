@@ -17,7 +17,7 @@ and finds the same bytes at every address that it was given.
 | a call that opens a time in which to add, which the save closes | A model can compute within that too |
 | variables as arguments of the save, of a type that no program can declare | It would also end [the compiler's copy](fortran-component-passed-on.md). But one statement must then name every variable, so a component cannot add its own. Models would keep lists of pointers, which go stale just as a layout does |
 
-**What is left.** `add_fields` may itself free or move what it has added, as it does with a local allocatable. Only samples look for that. Its local variables on the stack are always refused.
+**What is left.** `add_fields` may itself free or move what it has added, as it does with a local allocatable. [A later fix](fortran-saves-a-freed-local-of-add-fields.md) refuses that. Its local variables on the stack are always refused.
 
 **Test.** `interfaces/fortran_swap_makes_the_first_save_store_the_old_level`, `interfaces/fortran_first_save_after_a_move_holds_freed_memory`, and `moving` in `bindings/tests/interface.f90`.
 

@@ -14,7 +14,6 @@ use libc::{c_int, c_void};
 use crate::occupy_standard_descriptors;
 
 const SAMPLES: usize = 16;
-/// More than an allocator writes at either end of what is freed.
 const SAMPLE_BYTES: usize = 64;
 
 /// Whether `address` is in static memory, or among this thread's variables or live stack frames.
@@ -81,8 +80,20 @@ fn is_static(address: usize) -> bool {
     unsafe { libc::dl_iterate_phdr(Some(holds), ptr::without_provenance_mut(address)) != 0 }
 }
 
+/// Whether the `length` bytes at `start` are known to be still mapped, and open to reading.
+pub fn is_readable(start: *const u8, length: usize) -> bool {
+    // SAFETY: With this flag, Linux only checks that all the pages are mapped.
+    let is_mapped = unsafe {
+        let into_page = start.addr() % libc::sysconf(libc::_SC_PAGESIZE) as usize;
+        let page = start.wrapping_sub(into_page).cast_mut();
+        libc::msync(page.cast(), length + into_page, libc::MS_ASYNC) == 0
+    };
+    let all_samples = SAMPLES * length.min(SAMPLE_BYTES);
+    is_mapped && sample_memory(start, length).is_ok_and(|samples| samples.len() == all_samples)
+}
+
 /// Some of the `length` bytes at `start`, from both ends and in between. Fails if they are not mapped.
-pub fn sample_memory(start: *const u8, length: usize) -> io::Result<Vec<u8>> {
+fn sample_memory(start: *const u8, length: usize) -> io::Result<Vec<u8>> {
     let iov_len = length.min(SAMPLE_BYTES);
     let last = length - iov_len;
     let places: [_; SAMPLES] = std::array::from_fn(|index| {

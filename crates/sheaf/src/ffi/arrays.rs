@@ -3,11 +3,12 @@
 //! [`CArray`] has the layout of the header's `sheaf_array`, and must be changed with it.
 
 use std::ffi::{c_char, c_int, c_void};
+use std::ops::Range;
 
 use sheaf_core::arrays::{Block, MAX_AXES, Order};
 use sheaf_core::table::MAX_BUFFER;
 use sheaf_core::{Checkpoint, Piece, SheafError, Status};
-use sheaf_net::{is_static_or_on_stack, sample_memory};
+use sheaf_net::{find_freed, is_readable, is_static_or_on_stack};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::convert::{element, exclusive, guarded, list, text, the_job};
@@ -43,6 +44,17 @@ impl CArray {
             return Err(format!("its array {name} {why}"));
         }
         self.block_named(name)
+    }
+
+    /// The addresses of the block and its halo, or none unless they are on the heap.
+    fn on_heap(&self) -> Range<usize> {
+        // The call that is given a bad block reports that.
+        let bytes = self.block_named("").and_then(|block| block.memory_bytes()).unwrap_or(0);
+        let start = self.data.addr();
+        if !self.refusal.is_null() || is_static_or_on_stack(start) {
+            return 0..0;
+        }
+        start..start.saturating_add(bytes as usize)
     }
 
     fn block_named(&self, name: &str) -> Result<Block, String> {
@@ -287,11 +299,21 @@ unsafe extern "C" fn sheaf_wait(job: *mut Job) -> c_int {
 #[unsafe(no_mangle)]
 extern "C" fn sheaf_memory_mark(array: Option<&CArray>) -> u64 {
     let Some(array) = array else { return 0 };
-    // The call that is given a bad block reports that.
-    let bytes = array.block_named("").and_then(|block| block.memory_bytes()).unwrap_or(0);
-    if bytes == 0 || is_static_or_on_stack(array.data.addr()) {
+    let bytes = array.on_heap().len();
+    if bytes == 0 {
         return 0;
     }
-    let samples = sample_memory(array.data.cast(), bytes as usize).unwrap_or_default();
-    xxh3_64(&samples).max(1)
+    if !is_readable(array.data.cast(), bytes) {
+        return 1;
+    }
+    // SAFETY: the bytes are mapped, and the header requires that no other thread frees them.
+    xxh3_64(unsafe { std::slice::from_raw_parts(array.data.cast(), bytes) }).max(1)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_find_freed(arrays: *const CArray, count: usize) -> usize {
+    // SAFETY: the header requires `count` arrays, if anything.
+    let arrays = unsafe { list(arrays, count, "arrays") }.unwrap_or_default();
+    let regions: Vec<_> = arrays.iter().map(CArray::on_heap).collect();
+    find_freed(&regions).unwrap_or(count)
 }
