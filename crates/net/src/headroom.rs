@@ -17,6 +17,8 @@ use crate::{Buffer, release_buffers};
 
 /// What is left for messages, the merging of lists, and the stacks of a few threads.
 const HEADROOM: usize = 32 << 20;
+/// What the links and messages of a join that fails may take.
+const FOR_MESSAGES: usize = 2 << 20;
 /// What must be left after something that only makes Sheaf faster, and is never given back. For a
 /// new thread, glibc's allocator maps 128 MiB and keeps half.
 const AMPLE: usize = HEADROOM + (128 << 20);
@@ -73,6 +75,11 @@ pub(crate) fn has_ample_room(bytes: usize) -> bool {
 /// its stack, and nothing more, aborts the process.
 pub(crate) fn has_room_for_thread() -> bool {
     room().is_none_or(|room| room >= 2 * stack_size())
+}
+
+/// Whether a rank that cannot join has the little room that it needs to tell the others.
+pub(crate) fn has_room_for_messages() -> bool {
+    room().is_none_or(|room| room >= FOR_MESSAGES)
 }
 
 /// The headroom, set aside between calls. An application may use up all else that its limit

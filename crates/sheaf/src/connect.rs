@@ -16,8 +16,19 @@ pub fn connect(location: &Location) -> Result<(Site, Runtime, Context), SheafErr
         _ => Status::Unavailable
             .because(format!("cannot start a thread: {error}; see ulimit -u and -n")),
     })?;
+    Ok(with_context(site, runtime))
+}
+
+/// As [`connect`], without a thread. That is enough to make a join fail on all ranks.
+pub fn connect_to_refuse(location: &Location) -> Option<(Site, Runtime, Context)> {
+    let site = Site::for_rank(location).ok()?;
+    let runtime = Runtime::without_workers(&site).ok()?;
+    Some(with_context(site, runtime))
+}
+
+fn with_context(site: Site, runtime: Runtime) -> (Site, Runtime, Context) {
     let host = runtime.host();
     let ledger = Ledger::new(&host, sheaf_catalog::connect(&host, &site));
     let context = Context::new(&host, site.cluster.clone(), ledger);
-    Ok((site, runtime, context))
+    (site, runtime, context)
 }

@@ -34,7 +34,8 @@ use super::socket::Priority;
 use super::usage::memory_figure;
 use super::{Site, block_signals, handshake, prepare_for, processor_time, stack_size};
 use crate::headroom::{
-    has_ample_room, has_limit, has_room_for_thread, leaves_headroom, thread_size,
+    has_ample_room, has_limit, has_room_for_messages, has_room_for_thread, leaves_headroom,
+    thread_size,
 };
 use crate::{
     Address, Host, Interface, Listener, Machine, MaskedTraps, Mount, Pipe, Secret, SharedMemory,
@@ -89,6 +90,19 @@ struct RuntimeState {
 impl Runtime {
     /// Starts `threads` workers, and at least one. They use no processor while they are idle.
     pub fn new(site: &Site, threads: usize) -> io::Result<Self> {
+        Ok(Self::on(site, start_threads(threads.max(1), || ())?))
+    }
+
+    /// One whose tasks run only within [`Self::block_on`], for a process without room for a worker.
+    pub fn without_workers(site: &Site) -> io::Result<Self> {
+        if !has_room_for_messages() {
+            return Err(io::ErrorKind::OutOfMemory.into());
+        }
+        occupy_standard_descriptors();
+        Ok(Self::on(site, Builder::new_current_thread().enable_all().build()?))
+    }
+
+    fn on(site: &Site, threads: Threads) -> Self {
         let shared = RuntimeState {
             site: site.clone(),
             cluster_file: ClusterFile::new(site),
@@ -108,7 +122,7 @@ impl Runtime {
             frugal: Arc::default(),
             has_lacked_threads: AtomicBool::new(false),
         };
-        Ok(Self { threads: start_threads(threads.max(1), || ())?, shared: Arc::new(shared) })
+        Self { threads, shared: Arc::new(shared) }
     }
 
     /// The machine. Any thread may use it.

@@ -19,7 +19,7 @@ use sheaf_net::os::Runtime;
 
 use crate::array_saver::ArraySaver;
 use crate::background::Background;
-use crate::connect::connect;
+use crate::connect::{connect, connect_to_refuse};
 use crate::exiting::{block_on, on_a_live_thread};
 use crate::memory::{Borrowed, Checked, Region, Source};
 use crate::{CallArguments, Member, Settings};
@@ -64,7 +64,12 @@ impl Job {
     // Its frame is large, and must not be part of the caller's.
     #[inline(never)]
     fn connect_and_join(settings: &Settings) -> Result<Self, SheafError> {
-        let (site, runtime, context) = connect(&settings.location)?;
+        let (site, runtime, context) = match connect(&settings.location) {
+            Err(error) if error.status == Status::NoMemory && settings.size > 1 => {
+                return Err(Self::refuse_join(settings, &error).unwrap_or(error));
+            }
+            connected => connected?,
+        };
         let scope = site.scope();
         let spare = SpareMemory::default();
         let member =
@@ -80,6 +85,15 @@ impl Job {
             spare: Arc::new(spare),
             _buffers: ReleaseBuffers,
         })
+    }
+
+    /// Makes the join fail on all ranks, if there is room even for that, and gives their error.
+    /// The others would otherwise wait for this rank, and then call it lost.
+    #[inline(never)]
+    fn refuse_join(settings: &Settings, error: &SheafError) -> Option<SheafError> {
+        let (site, runtime, context) = connect_to_refuse(&settings.location)?;
+        let settings = Settings { mistake: Some(error.clone()), ..settings.clone() };
+        block_on(&runtime, Member::join(context, &settings, &site.scope())).err()
     }
 
     /// This rank.
