@@ -109,9 +109,11 @@ async fn serve(host: &Host, site: &Site, process: Process) -> Result<Infallible>
         Role::Catalog => sheaf_catalog::run_member(host, site, process.id).await?,
         Role::Server => serve_storage(host, site, process).await?,
         Role::Aggregator => {
-            let aggregate =
-                |cluster| sheaf_aggregator::run(host, cluster, AggregatorId(process.id));
-            with_latest(host, site.cluster.clone(), aggregate).await?
+            let aggregate = |cluster| {
+                sheaf_aggregator::run_while_needed(host, cluster, AggregatorId(process.id))
+            };
+            let lists_any = |cluster: &Cluster| !cluster.aggregators.is_empty();
+            with_latest(host, site.cluster.clone(), lists_any, aggregate).await?
         }
     })
 }
@@ -160,18 +162,20 @@ async fn keep(
             .reporting_degraded(move |bytes| server.note_degraded(bytes));
         async move { maintenance.run(on).await }
     };
-    server.while_in_service(|| with_latest(&host, cluster.clone(), &keep)).await
+    server.while_in_service(|| with_latest(&host, cluster.clone(), |_| true, &keep)).await
 }
 
 /// Does `work`, and starts it afresh whenever the cluster file lists other servers or aggregators.
 /// To the rest of the cluster that is a crash and a restart, which it copes with anyway.
+/// A revision is passed over unless it `counts`.
 async fn with_latest<F: Future>(
     host: &Host,
     mut cluster: Arc<Cluster>,
+    counts: fn(&Cluster) -> bool,
     work: impl Fn(Arc<Cluster>) -> F,
 ) -> F::Output {
     loop {
-        let changed = Box::pin(next_revision(host, cluster.clone()));
+        let changed = Box::pin(next_revision(host, cluster.clone(), counts));
         match select(Box::pin(work(cluster)), changed).await {
             Either::Left((output, _)) => return output,
             Either::Right((latest, _)) => cluster = latest,
@@ -181,10 +185,16 @@ async fn with_latest<F: Future>(
     }
 }
 
-async fn next_revision(host: &Host, known: Arc<Cluster>) -> Arc<Cluster> {
+async fn next_revision(
+    host: &Host,
+    known: Arc<Cluster>,
+    counts: fn(&Cluster) -> bool,
+) -> Arc<Cluster> {
     loop {
         host.sleep(timeouts::cluster_file_poll(&known)).await;
-        if let Some(latest) = host.latest_cluster().await.filter(|latest| *latest != known) {
+        if let Some(latest) =
+            host.latest_cluster().await.filter(|latest| *latest != known && counts(latest))
+        {
             return latest;
         }
     }

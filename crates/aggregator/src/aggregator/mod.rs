@@ -86,6 +86,11 @@ impl Aggregator {
         host.spawn(forget.boxed());
     }
 
+    /// Whether any coordinator is connected.
+    pub fn has_runs(&self) -> bool {
+        !self.runs.lock().is_empty()
+    }
+
     /// Closes the links of runs that have no task, if there is no memory for more.
     fn make_room_for_links(&self) {
         let is_full = || self.resources.memory.overhead.is_full();
