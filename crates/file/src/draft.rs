@@ -190,7 +190,9 @@ impl OpenDraft {
         // overlay. A large part counts as `BULK << 20`, which small parts cannot add up to.
         let total = comm.sum(if is_large { BULK << 20 } else { overlay::cost_of(runs) });
         let fits_overlay = total <= overlay::MOST_AT_ONCE;
-        if total >= BULK << 20 && Self::suits_exchange(comm, runs) {
+        // An exchange stores its windows as independent writes, which are never compressed.
+        let must_compress = || comm.any(self.stored.session.always_compresses());
+        if total >= BULK << 20 && Self::suits_exchange(comm, runs) && !must_compress() {
             self.publish_all(comm, PublishGoal::Visible)?;
             comm.agree(Exchange::run(comm, self, runs, &*memory, true))?;
             return self.publish_all(comm, PublishGoal::Visible);

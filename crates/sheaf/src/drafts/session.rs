@@ -53,6 +53,11 @@ impl Session {
         Self::from_env_in(Path::new(""))
     }
 
+    /// Whether this process has `SHEAF_COMPRESS=on`.
+    pub fn always_compresses(&self) -> bool {
+        self.settings.compression == crate::Compression::On
+    }
+
     /// As [`Self::from_env`], if the relative paths of the settings start at `dir`.
     pub fn from_env_in(dir: &Path) -> Result<Self, SheafError> {
         crate::log_to_stderr();
