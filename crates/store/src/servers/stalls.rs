@@ -5,6 +5,9 @@
 //! they probably share a busy device or are all overloaded. Giving up on those would fail a call
 //! that can still succeed, so they get much longer. They get that once between them, or a small
 //! call would wait that long again for each further disk that it turns to.
+//!
+//! One of those disks is the last to have work, and then stalls alone. It stays excused for as long as
+//! it keeps coming back, or a long request to it would never be answered.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,17 +22,24 @@ pub struct Stalls {
     current: BTreeMap<ServerId, Duration>,
     /// When each server last reported a notable stall.
     last_notable: BTreeMap<ServerId, Duration>,
+    /// When each server last came back from a notable stall that was excused.
+    last_return: BTreeMap<ServerId, Duration>,
 }
 
 impl Stalls {
     pub fn new(cluster: &Arc<Cluster>) -> Self {
-        Self { cluster: cluster.clone(), current: BTreeMap::new(), last_notable: BTreeMap::new() }
+        let (current, last_notable, last_return) = Default::default();
+        Self { cluster: cluster.clone(), current, last_notable, last_return }
     }
 
     /// Takes a server's report.
     pub fn report(&mut self, server: ServerId, stall: Duration, now: Duration) {
-        self.current.insert(server, stall);
-        if stall >= timeouts::notable_stall(&self.cluster) {
+        let notable = timeouts::notable_stall(&self.cluster);
+        let earlier = self.current.insert(server, stall).unwrap_or_default();
+        if earlier >= notable && stall < notable && self.is_excused(server, now) {
+            self.last_return.insert(server, now);
+        }
+        if stall >= notable {
             self.last_notable.insert(server, now);
         }
     }
@@ -44,7 +54,13 @@ impl Stalls {
         let stall = self.stall(server);
         stall >= timeouts::longest_shared_stall(&self.cluster)
             || (stall >= timeouts::hung_disk(&self.cluster)
-                && (!self.are_many_stalling(now) || self.have_many_hung()))
+                && (!self.is_excused(server, now) || self.have_many_hung()))
+    }
+
+    fn is_excused(&self, server: ServerId, now: Duration) -> bool {
+        let memory = timeouts::stall_memory(&self.cluster);
+        self.last_return.get(&server).is_some_and(|at| now <= *at + memory)
+            || self.are_many_stalling(now)
     }
 
     /// Whether more failure domains than parity covers have stalled for longer than any slow disk.
@@ -110,6 +126,18 @@ mod tests {
         let mut stalls = stalls(10, 1, 5);
         (1..3).for_each(|id| stalls.report(ServerId(id), 41 * SECOND, Duration::ZERO));
         assert!(stalls.is_hung(ServerId(0), Duration::ZERO));
+    }
+
+    #[test]
+    fn the_last_of_many_slow_disks_is_excused_until_it_stops_coming_back() {
+        let mut stalls = stalls(10, 1, 5);
+        for now in (0..=100).step_by(5).map(|seconds| seconds * SECOND) {
+            stalls.report(ServerId(0), 5 * SECOND, now);
+            assert!(!stalls.is_hung(ServerId(0), now));
+            stalls.report(ServerId(0), Duration::ZERO, now);
+        }
+        stalls.report(ServerId(0), 21 * SECOND, 121 * SECOND);
+        assert!(stalls.is_hung(ServerId(0), 121 * SECOND));
     }
 
     #[test]

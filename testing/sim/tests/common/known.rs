@@ -7,11 +7,6 @@ use sheaf_sim::{Promise, Scenario, Violation};
 
 /// The seeds that meet an open bug, in scenarios that otherwise hold.
 pub const KNOWN_SEEDS: &[KnownSeed] = &[
-    KnownSeed(
-        Scenario::Crawling,
-        111,
-        Failure(Promise::Progress, "cannot confirm what it was given"),
-    ),
     KnownSeed(Scenario::Drafts, 1666, Failure(Promise::Progress, "a call took 32.")),
     KnownSeed(Scenario::StuckLongTasks, 0, Failure(Promise::Progress, "it hangs")),
 ];
