@@ -12,3 +12,4 @@ Reads and seals need no catalog, a close watches it through its lease, and a fol
 **Test.** `stored/catalog_that_is_away_fails_an_independent_write`.
 
 **Cost.** Each window that waits asks the catalog twice a second. If the catalog answers the rank but not the servers, or no server answers at all, the write still fails within its usual time.
+`stored/servers_cut_off_from_the_catalog_fail_an_independent_write` shows the first. Its cut used to end just as that time ran out, and now lasts until the job has ended.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Row 24: a catalog that is away only delays a job. For 50 s the catalog answers the ranks, but not the servers. An independent write in
+"""Row 24: a catalog that is away only delays a job. For 3 minutes the catalog answers the ranks, but not the servers. An independent write in
 that time, and its close, must succeed. A collective write beside it is only reported. With CONTROL=1 nothing is cut."""
 
 import os
@@ -40,7 +40,7 @@ with ClusterByHand(4, 0) as cluster:
         is_cut = os.environ.get("CONTROL") != "1"
         time.sleep(2.5)  # The servers' permissions to write have then lapsed.
         job.go("ready"), collective.go("ready")
-        time.sleep(47.5 * is_cut)
+        job.ends(180)
         is_cut = False
         job.finish(), collective.finish()
         found = exported(cluster, "f")
