@@ -347,7 +347,12 @@ impl Writer {
                     AfterRefusal::SendAgain => {
                         host.sleep(timeouts::server_reconnect(cluster)).await
                     }
-                    AfterRefusal::GoElsewhere => break,
+                    AfterRefusal::GoElsewhere => {
+                        // The group may now be given up. Its other stripes' refusals must come in first, or
+                        // each try would find only one of the servers that are cut off.
+                        host.sleep(timeouts::server_reconnect(cluster)).await;
+                        break;
+                    }
                     AfterRefusal::Fail => {
                         self.servers.out_of_touch_refusals.fetch_add(1, Relaxed);
                         let why = "too few storage servers can take writes: they are out of touch with the catalog";

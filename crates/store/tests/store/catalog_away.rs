@@ -3,13 +3,10 @@
 use std::time::Duration;
 
 use sheaf_core::ServerId;
+use sheaf_core::image::Blob;
 use sheaf_store::SegmentWriter;
 
 use crate::rig::{Rig, STRIPE, SUSPECT_AFTER, content};
-
-fn stripes_on_disks(rig: &Rig) -> usize {
-    (0..10).map(|id| rig.disk(ServerId(id)).stripe_count()).sum()
-}
 
 /// The servers' leases lapse one after another, so some have taken their stripes when the others refuse.
 #[tokio::test(start_paused = true)]
@@ -31,7 +28,12 @@ async fn a_group_takes_no_more_room_whenever_the_catalog_goes_and_returns() {
         let case =
             format!("{lapsed} leases had lapsed, and the catalog was away for {seconds_away} s");
         match put {
-            Ok(_) => assert_eq!(stripes_on_disks(&rig), 9, "{case}"),
+            Ok(blob) => {
+                assert!(matches!(blob, Blob::Groups(groups) if groups.len() == 1), "{case}");
+                // Of the servers that were in touch at first, only the spare one may have taken hedges.
+                let has_several = |id: &u16| rig.disk(ServerId(*id)).stripe_count() > 1;
+                assert!((lapsed..10).filter(has_several).count() <= 1, "{case}");
+            }
             Err(error) => assert!(seconds_away >= 8, "{case}: {error}"),
         }
     }
