@@ -144,6 +144,10 @@ impl Ledger {
             let Transaction { incarnation, denies_checkpoint, .. } = transaction;
             let is_verified = head.verified == Some(incarnation);
             let swap = transaction.into_swap(&guarded);
+            // The servers' copying would show this too, but by then the change has been made.
+            if let Some((replicas, _)) = self.replicas.as_ref().filter(|_| !swap.write.is_empty()) {
+                head.require_cluster(replicas.cluster()).map_err(CatalogError::Foreign)?;
+            }
             if !is_verified && !swap.write.is_empty() {
                 self.require_one_head(incarnation).await?;
             }
