@@ -13,16 +13,22 @@ differ for good, while each of its records has a right checksum and its tally ad
 **The head's own version or key** cannot be mended so, since a recovery is made of swaps that expect the head. Writing the head again was tried, and failed one run in four:
 a member may split as it replays its log. Now each member compares its head's version with the others' every second. If they agree and it differs, twice with the same answers, it discards its disk and rejoins.
 Until a new incarnation is verified, no process swaps while the members' heads differ, so no server copies the damaged one's history (`catalog/agreement.rs`).
-In about half of the script's runs the first save still asks for `sheaf recover`, which now mends the catalog.
-A member whose head rots while it runs is found out only when no change comes between the two looks.
-The servers may have copied its history by then, so calls can still need `sheaf recover`. The contract promises progress only when a member dies, pauses or is cut off, and [the guide](../../docs/deploy.md) says what to do.
+A member whose head rots while it runs is found out only when no change comes between the two looks. The servers could have copied its history by then.
 
 **A further attempt did not end it.** Members now also count as differing if their heads have one version and two sound values, and a caller compares them before it calls the catalog outdated.
 Both causes were found by reading. The head's script still failed in 1 run of 30, and that run was not traced.
 The script that ends in `_for_good` then failed once in the gate. Its save succeeded, and a second after the member was replaced, a server had a change that the catalog lacked.
-So every export was refused. That fits the cause above, but it did not repeat in 17 runs, nor show in 18 on 03348361. It is now expected to fail sometimes.
+So every export was refused. That fits the cause above, but it did not repeat in 17 runs, nor show in 18 on 03348361.
 
-**Test.** `servers/flipped_version_in_etcd_splits_the_members`, `servers/flipped_version_of_the_head_splits_the_members`.
+**What ended it.** Every read still went by one member. A swap that was built on the rotten head held on that member alone, and a server that read from it copied the change.
+The sound members then lacked a change that a server had, which is what a lost catalog looks like. The comparison at a start did not prevent that if the rotten member was the last to listen.
+Now a client believes a new head only once another member has given the same for that revision (`EtcdClient::is_disputed`). If it is contradicted, the client reads from the next member.
+The members' records are also compared only if their heads have the same value, and not just the same version.
+
+**What remains.** A process that reaches only one member goes by that one. Rot in the version or key of a file's record, while the cluster is down, still asks for `sheaf recover`.
+
+**Test.** `servers/flipped_version_in_etcd_splits_the_members`, `servers/flipped_version_of_the_head_splits_the_members`, and `servers/head_that_rots_in_a_running_member_loses_the_catalog`, which holds off the replacement.
 
 **Cost.** The comparison after a cold start also reads the runs. Each member makes three reads a second. After a cold start, a process's first swap waits 2 s for a member that is silent.
-Two members whose heads differ take no change until the third is up.
+Two members whose heads differ give no answer until the third is up. A read that finds a new head takes a second round trip, without a sync.
+A process keeps connections to two members. One that is cut off from two waits a second in every twenty.

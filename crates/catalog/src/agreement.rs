@@ -8,6 +8,9 @@ use sheaf_format::checked;
 use crate::keys::Key;
 use crate::{Item, Selector};
 
+/// Why a catalog whose members differ gives no answer.
+pub const SPLIT: &str = "its members differ. Once all three run, the damaged one is replaced";
+
 /// What members are compared by. Every change to a file or a run rewrites it.
 pub fn compared() -> [Selector; 1] {
     [Key::head().into()]

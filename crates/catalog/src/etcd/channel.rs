@@ -53,6 +53,9 @@ pub enum EtcdError {
     /// No other member would take the request either.
     #[error("{0}")]
     Rejected(String),
+    /// The member has not reached the revision that was asked for, or has compacted it away.
+    #[error("{0}")]
+    UnknownRevision(String),
     /// The request may or may not take effect.
     #[error("{0}")]
     Lost(String),
@@ -212,11 +215,13 @@ async fn receive(
 fn check_status(trailers: &HeaderMap) -> Result<(), EtcdError> {
     const OK: &str = "0";
     const INVALID_ARGUMENT: &str = "3";
+    const OUT_OF_RANGE: &str = "11";
     let field = |name| trailers.get(name).and_then(|value| value.to_str().ok());
     let message = || field("grpc-message").unwrap_or("a reply with no status").to_owned();
     match field("grpc-status") {
         Some(OK) => Ok(()),
         Some(INVALID_ARGUMENT) => Err(EtcdError::Rejected(message())),
+        Some(OUT_OF_RANGE) => Err(EtcdError::UnknownRevision(message())),
         _ => Err(EtcdError::Lost(message())),
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! - A client uses one member, chosen at random, until a call to that member fails.
 //! - A member's database can rot unnoticed. A client leaves a member whose answer is damaged.
+//! - No checksum covers a version. A member in which one has rotted judges swaps differently, and
+//!   goes on to a history of its own. So a head is believed only once another member *seconds* it.
 //! - A request that is slow is not yet lost. It is given up when a barrier that was sent after it
 //!   comes back before it. So a dead member costs a moment, and an overloaded cluster, where all
 //!   is slow, is not sent everything twice.
@@ -18,14 +20,16 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
 use sheaf_core::timeouts;
 use sheaf_net::os::Site;
 use sheaf_net::{Backoff, Host};
 
 use super::channel::{Channel, EtcdError};
 use super::messages::{Condition, KeyValue, Operation, Transaction, TransactionReply};
+use crate::keys::Key;
 use crate::kv::in_time;
-use crate::{Catalog, CatalogError, IsSound, Item, Selector, Swap, Version};
+use crate::{Catalog, CatalogError, IsSound, Item, Selector, Swap, Version, agreement};
 
 /// What the catalog's keys start with in etcd.
 const ITEMS: &str = "items/";
@@ -40,6 +44,12 @@ pub struct EtcdClient {
     preferred: AtomicUsize,
     /// The last era that etcd has named. A wrong one only costs a round trip.
     era: AtomicU64,
+    /// The last head that was seconded, and in which incarnation.
+    seconded: Mutex<Option<(Vec<Item>, u64)>>,
+    /// The member that seconded it, which is the first to be asked again.
+    seconder: AtomicUsize,
+    /// Until when no head is checked, since only one member could be reached.
+    alone_until: Mutex<Duration>,
 }
 
 /// One call to the catalog, and what it has learnt.
@@ -64,6 +74,9 @@ impl EtcdClient {
             members: members.iter().map(|m| Channel::new(host, site, &m.address)).collect(),
             preferred: AtomicUsize::new(host.random() as usize % members.len()),
             era: AtomicU64::new(0),
+            seconded: Mutex::default(),
+            seconder: AtomicUsize::new(host.random() as usize % members.len()),
+            alone_until: Mutex::default(),
         }
     }
 
@@ -117,6 +130,62 @@ impl EtcdClient {
         self.preferred.compare_exchange(member, successor, Relaxed, Relaxed).ok();
     }
 
+    /// Whether the `head` that `member` had at `revision` is contradicted, and seconded by no other.
+    async fn is_disputed(
+        &self,
+        member: usize,
+        head: Vec<Item>,
+        revision: u64,
+        incarnation: u64,
+    ) -> bool {
+        let claimed = Some((head.clone(), incarnation));
+        let is_alone = self.host.now() < *self.alone_until.lock();
+        if is_alone || *self.seconded.lock() == claimed {
+            return false;
+        }
+        // The past cannot be stale, so this need not go through the log.
+        let then = vec![Operation::read_at(stored(&Key::head().0), revision)];
+        let question = &Transaction { then, ..Transaction::default() };
+        let mut unasked = Vec::from_iter((0..self.members.len()).filter(|other| *other != member));
+        let last_seconder = self.seconder.load(Relaxed);
+        unasked.sort_by_key(|other| *other == last_seconder);
+        let mut replies = FuturesUnordered::new();
+        let mut is_contradicted = false;
+        loop {
+            // One at a time, since etcd logs each request that is abandoned.
+            if let Some(other) = unasked.pop() {
+                replies.push(async move { (other, ask(&self.members[other], question).await) });
+            }
+            let patience = if unasked.is_empty() {
+                timeouts::ETCD_SECONDING
+            } else {
+                timeouts::ETCD_HEAD_START
+            };
+            match self.host.timeout(patience, replies.next()).await {
+                Some(Some((other, Ok(reply)))) => {
+                    let heads = vec![head.clone(), items_and_era(reply).0];
+                    if agreement::agree(&agreement::without_rot(heads)) {
+                        *self.seconded.lock() = claimed;
+                        self.seconder.store(other, Relaxed);
+                        return false;
+                    }
+                    is_contradicted = true;
+                }
+                Some(Some((_, Err(error)))) => {
+                    is_contradicted |= matches!(error, EtcdError::UnknownRevision(_))
+                }
+                Some(None) => return is_contradicted,
+                None if !unasked.is_empty() => {}
+                None if is_contradicted => return true,
+                None => {
+                    // A process that is cut off from two members must not wait so in every read.
+                    *self.alone_until.lock() = self.host.now() + timeouts::ETCD_UNSECONDED;
+                    return false;
+                }
+            }
+        }
+    }
+
     /// What the member at `address` gives for a read, and then what each of the others does.
     /// Gives nothing unless all answer.
     pub(super) async fn read_from_all(
@@ -134,16 +203,7 @@ impl EtcdClient {
 
     /// The catalog's items and the era, from the `outcome` of a transaction that has read the era.
     fn take_era(&self, outcome: TransactionReply) -> (Vec<Item>, Version) {
-        let (mut items, mut era) = (Vec::new(), Version::ABSENT);
-        for KeyValue { key, modified, value } in outcome.into_entries() {
-            if key == ERA {
-                era = Version(modified);
-                continue;
-            }
-            // A key without the prefix has rotted. Left out, its record would pass for absent.
-            let key = key.strip_prefix(ITEMS).unwrap_or(&key).into();
-            items.push(Item { key, value, version: Version(modified) });
-        }
+        let (items, era) = items_and_era(outcome);
         self.era.store(era.0, Relaxed);
         (items, era)
     }
@@ -157,17 +217,35 @@ impl EtcdCall<'_> {
     ) -> Result<(Vec<Item>, u64), CatalogError> {
         let client = self.client;
         let transaction = read_of(selectors);
-        let mut untried = client.members.len();
+        let head_key = Key::head().0;
+        let reads_head = selectors.iter().any(|selector| selector.matches(&head_key));
+        let mut damaged = 0;
+        let mut disputed = 0;
         loop {
-            let (items, _) = client.take_era(self.send_until_answered(&transaction).await?);
-            untried -= 1;
-            if untried == 0 || is_sound(selectors, &items) {
-                return Ok((items, self.incarnation));
+            let reply = self.send_until_answered(&transaction).await?;
+            let revision = reply.revision();
+            let (items, _) = client.take_era(reply);
+            if is_sound(selectors, &items) {
+                let head = Vec::from_iter(items.iter().find(|item| item.key == head_key).cloned());
+                if !reads_head
+                    || !client.is_disputed(self.member, head, revision, self.incarnation).await
+                {
+                    return Ok((items, self.incarnation));
+                }
+                disputed += 1;
+                if disputed == client.members.len() {
+                    return Err(CatalogError::Unreachable(agreement::SPLIT.into()));
+                }
+            } else {
+                damaged += 1;
+                if damaged == client.members.len() {
+                    return Ok((items, self.incarnation));
+                }
+                tracing::warn!(
+                    "the catalog's member at {} has a damaged record. Start it with an empty folder",
+                    client.members[self.member].address
+                );
             }
-            tracing::warn!(
-                "the catalog's member at {} has a damaged record. Start it with an empty folder",
-                client.members[self.member].address
-            );
             client.replace(self.member, client.after(self.member));
         }
     }
@@ -266,13 +344,7 @@ impl Catalog for EtcdClient {
     async fn read_from_each(&self, selectors: &[Selector]) -> Result<Vec<Vec<Item>>, CatalogError> {
         let transaction = &read_of(selectors);
         let mut replies =
-            FuturesUnordered::from_iter(self.members.iter().map(|member| async move {
-                match member.call_with_incarnation(transaction).await {
-                    // The connection may have been left over from before the member restarted.
-                    Err(_) => member.call_with_incarnation(transaction).await,
-                    reply => reply,
-                }
-            }));
+            FuturesUnordered::from_iter(self.members.iter().map(|member| ask(member, transaction)));
         let mut answers = Vec::new();
         let hear_majority = async {
             while answers.len() <= self.members.len() / 2 {
@@ -287,7 +359,7 @@ impl Catalog for EtcdClient {
         {
             answers.extend(reply);
         }
-        Ok(answers.into_iter().map(|(outcome, _)| self.take_era(outcome).0).collect())
+        Ok(answers.into_iter().map(|outcome| self.take_era(outcome).0).collect())
     }
 
     async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
@@ -296,6 +368,29 @@ impl Catalog for EtcdClient {
 
     async fn incarnation(&self) -> Result<u64, CatalogError> {
         Ok(self.read_with_incarnation(&[]).await?.1)
+    }
+}
+
+fn items_and_era(outcome: TransactionReply) -> (Vec<Item>, Version) {
+    let (mut items, mut era) = (Vec::new(), Version::ABSENT);
+    for KeyValue { key, modified, value } in outcome.into_entries() {
+        if key == ERA {
+            era = Version(modified);
+            continue;
+        }
+        // A key without the prefix has rotted. Left out, its record would pass for absent.
+        let key = key.strip_prefix(ITEMS).unwrap_or(&key).into();
+        items.push(Item { key, value, version: Version(modified) });
+    }
+    (items, era)
+}
+
+/// Has one particular member answer a `read`.
+async fn ask(member: &Channel, read: &Transaction) -> Result<TransactionReply, EtcdError> {
+    match member.call(read).await {
+        // The connection may have been left over from before the member restarted.
+        Err(_) => member.call(read).await,
+        reply => reply,
     }
 }
 

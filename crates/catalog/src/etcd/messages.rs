@@ -91,18 +91,25 @@ pub struct Operation {
 impl Operation {
     pub fn read(selector: Selector) -> Self {
         let range = match selector {
-            Selector::Key(key) => Range { key, end: Vec::new() },
+            Selector::Key(key) => Range { key, ..Range::default() },
             // No text contains this byte.
-            Selector::Prefix(key) => Range { end: [key.as_bytes(), &[0xff]].concat(), key },
+            Selector::Prefix(key) => {
+                Range { end: [key.as_bytes(), &[0xff]].concat(), key, revision: 0 }
+            }
         };
         Self { read: Some(range), ..Self::default() }
+    }
+
+    /// Reads `key` as it was at `revision`. A member that lacks that revision rejects the transaction.
+    pub fn read_at(key: String, revision: u64) -> Self {
+        Self { read: Some(Range { key, end: Vec::new(), revision }), ..Self::default() }
     }
 
     pub fn write(key: &str, value: Option<Vec<u8>>) -> Self {
         let key = key.to_owned();
         match value {
             Some(value) => Self { put: Some(Put { key, value }), ..Self::default() },
-            None => Self { delete: Some(Range { key, end: Vec::new() }), ..Self::default() },
+            None => Self { delete: Some(Range { key, ..Range::default() }), ..Self::default() },
         }
     }
 }
@@ -113,6 +120,9 @@ struct Range {
     key: String,
     #[prost(bytes, tag = "2")]
     end: Vec<u8>,
+    /// Zero for the newest.
+    #[prost(uint64, tag = "4")]
+    revision: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -125,6 +135,8 @@ struct Put {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct TransactionReply<E: Message + Default + Debug = KeyValue> {
+    #[prost(message, optional, tag = "1")]
+    header: Option<ReplyHeader>,
     #[prost(bool, tag = "2")]
     pub conditions_held: bool,
     #[prost(message, optional, tag = "3")]
@@ -132,6 +144,11 @@ pub struct TransactionReply<E: Message + Default + Debug = KeyValue> {
 }
 
 impl<E: Message + Default + Debug> TransactionReply<E> {
+    /// The revision of the last change that the member had applied.
+    pub fn revision(&self) -> u64 {
+        self.header.as_ref().map_or(0, |header| header.revision)
+    }
+
     /// All that was read, in order.
     pub fn into_entries(self) -> Vec<E> {
         self.results.and_then(|results| results.reads).unwrap_or_default().entries
@@ -327,7 +344,8 @@ mod tests {
     /// The result of one operation, that found `count` empty entries.
     fn result(count: usize) -> Vec<u8> {
         let reads = Some(Reads { entries: vec![(); count] });
-        TransactionReply { conditions_held: true, results: Some(Results { reads }) }.encode_to_vec()
+        TransactionReply { header: None, conditions_held: true, results: Some(Results { reads }) }
+            .encode_to_vec()
     }
 
     #[test]

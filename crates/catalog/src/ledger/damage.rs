@@ -40,9 +40,10 @@ fn check_tally(items: &[Item]) -> Result<(), CatalogError> {
 /// checksum covers a version, and those members would judge a swap on that record differently.
 fn differ(one: &[Item], other: &[Item]) -> bool {
     let head = Key::head().0;
-    let version = |items: &[Item]| items.iter().find(|item| item.key == head).map(|it| it.version);
+    let head_of = |items: &[Item]| items.iter().find(|item| item.key == head).cloned();
     // Every change to a file or a run rewrites the head, so the two were read in the same state.
-    version(one) == version(other)
+    // Its version alone would not show that, since an old head's may have rotted to the new one's.
+    head_of(one) == head_of(other)
         && one.iter().zip(other).any(|(a, b)| a.key == b.key && a.version != b.version)
 }
 
@@ -76,8 +77,7 @@ impl Ledger {
         let read = async || self.catalog.read_from_each(&head).await.map(agreement::without_rot);
         let first = read().await?;
         if !agreement::agree(&first) && agreement::are_split(&first, &read().await?) {
-            let why = "its members differ. Once all three run, the damaged one is replaced";
-            return Err(CatalogError::Unreachable(why.into()));
+            return Err(CatalogError::Unreachable(agreement::SPLIT.into()));
         }
         Ok(())
     }

@@ -31,6 +31,12 @@ pub const CATALOG_CONNECTION: Duration = Duration::from_secs(8);
 /// How long a blank member gives its partner to replay its log, before each try at joining it.
 pub const ETCD_PARTNER_REPLAY: Duration = Duration::from_secs(1);
 
+/// How long a read waits for another etcd member to second its head. Most of [`CATALOG_CALL`] is left for the read.
+pub const ETCD_SECONDING: Duration = Duration::from_secs(1);
+
+/// After such a wait in vain, how long a process goes by the one member that it reaches.
+pub const ETCD_UNSECONDED: Duration = Duration::from_secs(20);
+
 /// When every etcd member is read, how long the last is waited for once the others have answered.
 pub const ETCD_LAST_MEMBER: Duration = Duration::from_secs(2);
 
