@@ -13,9 +13,10 @@ copy for damage, and `reason_to_keep` sets nothing aside for a server that is ru
 **Fix.** Before a server writes its copy, it checks that both files still begin as it left them. If either has another whole record, it sets both aside, with the objects that they name, which may
 have yet to arrive. Objects may also come first, so it sets all aside before it deletes one that it has not stored (`crates/server/src/put_back.rs`).
 
-**What remains.** A file that `cp` and the server write in the same instant is spoilt, and the other servers' copies must do. A server with over 131,072 objects does not have all their names in memory,
-and can delete one that arrives before the copy of the catalog.
+**What remains.** A file that `cp` and the server write in the same instant is spoilt, and the other servers' copies must do.
 
-**Test.** `servers/backup_put_back_before_the_stop_is_overwritten`, and two in `crates/server/tests/server/aside.rs`.
+**With over 131,072 objects** a server evicts some from memory, and at first could then not tell which it had stored. It now keeps a fingerprint of each (`Objects::is_own`).
 
-**Cost.** Three `stat` calls for each update of the copy.
+**Test.** `servers/backup_put_back_before_the_stop_is_overwritten`, and three in `crates/server/tests/server/aside.rs`.
+
+**Cost.** Three `stat` calls for each update of the copy. About 15 bytes of memory for each object, by estimate, so ten million take 150 of a server's 512 MB.

@@ -132,7 +132,7 @@ pub fn find_sealed(disk: &dyn Disk, object: ObjectId) -> io::Result<Option<bool>
 pub fn recover(disk: &dyn Disk, mut objects: Objects) -> io::Result<Objects> {
     let mut others = Vec::new();
     scan(disk, |object, kind| match kind {
-        Kind::Sealed => objects.add_sealed(object, false),
+        Kind::Sealed => objects.add_recovered(object),
         Kind::Open | Kind::Damaged => others.push((object, kind)),
     })?;
     for (object, kind) in others {

@@ -14,6 +14,7 @@ use std::ops::{Bound, Deref};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
+use sheaf_core::codec::scramble;
 use sheaf_core::disk_health::Moment;
 use sheaf_core::message::server::ServerError;
 use sheaf_core::{AttemptId, Boot, Epoch, ObjectId};
@@ -171,8 +172,16 @@ fn reserve(memory: &Arc<Semaphore>, bytes: usize) -> Result<OwnedSemaphorePermit
     permit.map_err(|_| ServerError::Failed("too much has been written and not sealed".into()))
 }
 
+/// Stands for a name, in a third of its memory.
+fn fingerprint(ObjectId { attempt, epoch, serial }: ObjectId) -> u64 {
+    let place = u64::from(epoch.0) << 32 | u64::from(serial);
+    scramble(scramble(attempt.run.0) ^ attempt.call.0) ^ place
+}
+
 pub struct Objects {
     present: BTreeMap<ObjectId, Arc<Object>>,
+    /// The [`fingerprint`] of each object that the server has started with or stored, evicted or not.
+    own: BTreeSet<u64>,
     deleted: Recent<ObjectId, ()>,
     open_memory: Arc<Semaphore>,
     writes: u64,
@@ -188,6 +197,7 @@ impl Objects {
         let capacity = (geometry.stripe / STRIPE_BYTES_PER_SEALED_OBJECT) as usize;
         Self {
             present: BTreeMap::new(),
+            own: BTreeSet::new(),
             deleted: Recent::new(MAX_DELETED),
             open_memory: Arc::new(Semaphore::new(OPEN_MEMORY)),
             writes: 0,
@@ -232,7 +242,19 @@ impl Objects {
             memory: reserve(&self.open_memory, OBJECT_MEMORY)?,
             last_write: self.writes,
         };
+        self.own.insert(fingerprint(id));
         Ok(self.insert(id, State::Open(Box::new(open))))
+    }
+
+    /// Whether the server has started with the object or stored it. Any other was copied into its folder.
+    pub fn is_own(&self, id: ObjectId) -> bool {
+        self.own.contains(&fingerprint(id))
+    }
+
+    /// Adds a sealed object that was found at the start.
+    pub fn add_recovered(&mut self, id: ObjectId) {
+        self.own.insert(fingerprint(id));
+        self.add_sealed(id, false);
     }
 
     /// Adds an object that is sealed on the disk, unless more is already known of it.
@@ -244,6 +266,7 @@ impl Objects {
 
     /// Adds a sealed object that has come back from being set aside, although it counts as deleted.
     pub fn add_returned(&mut self, id: ObjectId) {
+        self.own.insert(fingerprint(id));
         if !self.present.contains_key(&id) {
             self.insert(id, State::Sealed { damaged: false, seen: None });
         }
@@ -317,6 +340,7 @@ impl Objects {
     pub fn forget(&mut self, id: ObjectId) {
         self.forbid(id);
         self.present.remove(&id);
+        self.own.remove(&fingerprint(id));
     }
 
     /// The names of the objects of some `attempts`, in order, unless the disk may have more.

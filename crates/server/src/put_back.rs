@@ -27,16 +27,12 @@ impl Server {
         Ok(were_replaced)
     }
 
-    /// Sets all aside if the folder has one of these `objects` that the server has not put there. A
-    /// server that has evicted some from memory cannot tell.
+    /// Sets all aside if the folder has one of these `objects` that the server has not put there.
     pub(crate) async fn keep_foreign_objects(
         self: &Arc<Self>,
         objects: &[ObjectId],
     ) -> Result<(), ServerError> {
-        let is_unknown = |server: &Self, id| {
-            let known = server.objects.lock();
-            known.is_complete() && known.get(id).is_err()
-        };
+        let is_unknown = |server: &Self, id| !server.objects.lock().is_own(id);
         let unknown = Vec::from_iter(objects.iter().copied().filter(|id| is_unknown(self, *id)));
         if unknown.is_empty() {
             return Ok(());

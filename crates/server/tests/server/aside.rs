@@ -199,6 +199,27 @@ async fn an_object_that_is_put_back_under_a_running_server_is_kept() {
     assert_eq!(listed(&rig).await.objects, 1);
 }
 
+/// With stripes as small as these, a server evicts objects from memory once it has eight.
+#[tokio::test(start_paused = true)]
+async fn a_server_that_has_evicted_objects_keeps_just_those_that_are_put_back() {
+    let rig = Rig::new().await;
+    rig.store(0, &[STRIPE]).await;
+    let backup = back_up(&rig, ".sealed");
+    for serial in 1..40 {
+        rig.store(serial, &[STRIPE]).await;
+    }
+    rig.delete([object(0), object(1)]).await.unwrap();
+    let rig = rig.restart().await;
+    rig.delete(Vec::from_iter((2..20).map(object))).await.unwrap();
+    assert_eq!(listed(&rig).await.objects, 0);
+
+    put_back(&rig, &backup);
+    // A read brings it into memory, as a scrub does.
+    assert_eq!(rig.get(0, 0, STRIPE).await, Ok(()));
+    rig.delete([object(0)]).await.unwrap();
+    assert_eq!(listed(&rig).await.objects, 1);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_copy_that_is_put_back_under_a_running_server_is_kept() {
     let rig = Rig::new().await;
