@@ -6,7 +6,7 @@ use std::num::NonZero;
 use anyhow::Result;
 use serde_json::json;
 use sheaf_coordinator::RecoveryReport;
-use sheaf_core::{FileName, ServerId};
+use sheaf_core::{FileName, ServerId, SheafError, Status};
 use sheaf_local::options::ClusterOption;
 
 use crate::output::Output;
@@ -83,10 +83,27 @@ pub struct Keep {
 impl Keep {
     pub fn run(self) -> Result<()> {
         let client = self.cluster.connect()?;
-        if let Some((count, file)) = self.count.zip(self.file) {
-            client.runtime.block_on(client.store.set_keep(&FileName::new(&file)?, count))?;
-            return show::line(count);
-        }
-        show::line(client.runtime.block_on(client.store.policy(self.count))?.keep)
+        let Some(count) = self.count else {
+            return show::line(client.runtime.block_on(client.store.policy(None))?.keep);
+        };
+        let changed = match self.file {
+            Some(file) => {
+                client.runtime.block_on(client.store.set_keep(&FileName::new(&file)?, count))
+            }
+            None => client.runtime.block_on(client.store.policy(Some(count))).map(drop),
+        };
+        changed.map_err(keep_in_doubt)?;
+        show::line(count)
     }
+}
+
+/// The catalog takes a change before the servers copy it, and may take one whose answer is lost.
+pub fn keep_in_doubt(error: SheafError) -> SheafError {
+    if error.status != Status::Unavailable {
+        return error;
+    }
+    error.status.because(format!(
+        "{}. The number may have changed all the same: set it again before the next save",
+        error.message
+    ))
 }
