@@ -6,7 +6,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
@@ -78,6 +78,14 @@ fn is_free(port: u16) -> bool {
 pub fn is_taken(address: &str) -> bool {
     let bound = listening_place(address).and_then(try_to_bind);
     bound.is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse)
+}
+
+/// Whether `address` is none of this machine's.
+pub fn is_elsewhere(address: &str) -> bool {
+    let is_foreign = |place| {
+        try_to_bind(place).is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
+    };
+    address.to_socket_addrs().into_iter().flatten().all(is_foreign)
 }
 
 /// Binds without listening, which stands in nobody's way, even if a child inherits the socket.

@@ -189,6 +189,15 @@ impl LocalCluster {
         if lost.len() <= left.len() {
             return Ok(());
         }
+        // The folder of a member on another host is missing here, however sound it is.
+        let mut addresses = members.iter().filter_map(|it| it.address(&self.site().cluster));
+        if let Some(address) = addresses.find(|address| ports::is_elsewhere(address)) {
+            bail!(
+                "nothing was started, because `sheaf up` is for a cluster on one machine, and the \
+                 catalog's member at {address} is not on this one. Run `sheaf catalog` and \
+                 `sheaf server` on each host"
+            );
+        }
         let mut servers = self.processes().into_iter().filter(|it| it.role == Role::Server);
         // A cluster that `sheaf init` has written has no folders yet either.
         let has_run = |it: &Process| self.log_file(*it).exists() || self.pid_file(*it).exists();
