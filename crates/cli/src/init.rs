@@ -1,6 +1,7 @@
 //! `sheaf init`: the cluster file and the key for real machines.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv6Addr;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
@@ -50,6 +51,8 @@ pub struct Args {
 fn host(text: &str) -> Result<String, &'static str> {
     match text.trim() {
         "" => Err("a host's name is empty. Remove the comma that is too many"),
+        // etcd gets it in a URL.
+        address if address.parse::<Ipv6Addr>().is_ok() => Ok(format!("[{address}]")),
         name => Ok(name.to_owned()),
     }
 }
