@@ -18,6 +18,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
+use sheaf_core::ByteRange;
 use sheaf_core::SheafError;
 use sheaf_core::extents::Extents;
 use sheaf_core::file_errors::file_error;
@@ -68,6 +69,8 @@ pub trait OpenFile: Send + Sync {
     }
     /// Cuts the file short, or extends it with a hole.
     async fn set_length(&self, length: u64) -> io::Result<()>;
+    /// Gives back the room of a `place` that nobody will read or write again, if the file system can.
+    async fn free(&self, _place: ByteRange) {}
     /// Makes what was written through this handle durable. It must not be retried after a failure.
     ///
     /// A file that was opened with `Write` or `CreateShared` has other writers, and this fails if one

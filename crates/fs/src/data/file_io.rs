@@ -18,7 +18,7 @@ use bytes::Bytes;
 use nix::errno::Errno;
 use nix::sys::statfs::{EXT4_SUPER_MAGIC, FsType, NFS_SUPER_MAGIC, TMPFS_MAGIC, XFS_SUPER_MAGIC};
 use nix::sys::uio::pwritev;
-use rustix::fs::{OFlags, StatxFlags};
+use rustix::fs::{FallocateFlags, OFlags, StatxFlags};
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 use sheaf_net::Buffer;
@@ -287,6 +287,16 @@ impl FileIo {
             buffer = rest;
         }
         Ok(())
+    }
+
+    pub fn free(&self, place: ByteRange) {
+        // A block at either end may be shared with a write that is under way.
+        let start = place.start.next_multiple_of(self.block);
+        let end = place.end - place.end % self.block;
+        if start < end {
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            rustix::fs::fallocate(&self.cached, flags, start, end - start).ok();
+        }
     }
 
     pub fn set_length(&self, length: u64) -> io::Result<()> {

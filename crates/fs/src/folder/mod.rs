@@ -18,6 +18,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::fs::{self, AtFlags, OFlags, RenameFlags, StatxFlags};
 use rustix::io::Errno;
+use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 use sheaf_net::{Buffer, Host};
 
@@ -285,6 +286,10 @@ impl OpenFile for OsFile {
 
     async fn skip_holes(&self, from: u64) -> io::Result<u64> {
         Ok(self.with(move |file| file.skip_holes(from)).await)
+    }
+
+    async fn free(&self, place: ByteRange) {
+        self.with_or_abandon(move |file| file.free(place)).await
     }
 
     async fn set_length(&self, length: u64) -> io::Result<()> {

@@ -152,7 +152,13 @@ impl FolderWriter {
             Some(offset) if self.may_abandon => file.write_or_abandon(offset, bytes).await,
             _ => file.write(places, bytes).await,
         };
-        written.map_err(files.error("write", path)).map_err(as_write_error)?;
+        if let Err(error) = written.map_err(files.error("write", path)) {
+            // Much of it may have been stored. A draft keeps the file, and writes the blob again elsewhere.
+            if let Some(offset) = offset.filter(|_| error.status == Status::NoSpace) {
+                file.free(ByteRange::at(offset, blob.length())).await;
+            }
+            return Err(as_write_error(error));
+        }
         target.written.fetch_add(blob.length(), Relaxed);
         self.progress.note_stored(blob.length());
         if let Some(offset) = offset {
