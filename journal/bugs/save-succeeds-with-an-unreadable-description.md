@@ -8,4 +8,6 @@
 
 **Cause.** `read_back_description` in `store/src/folder/read_back.rs` treats an error as it does a timeout, and does not try again.
 
+**Fix.** `EIO` is tried again like any error of a save, which gets `SHEAF_UNAVAILABLE` if it lasts.
+
 **Test.** `folder/save_succeeds_with_an_unreadable_description`.

@@ -31,6 +31,7 @@ struct State {
     /// The latest errors of tries, for a refusal that comes between two: one for lack of room, and one not.
     last_no_space: Option<SheafError>,
     last_other_error: Option<SheafError>,
+    failures: u64,
     /// How many answers from the catalog or the job's nodes are overdue now.
     overdue: u32,
     /// When the attempt was first seen to lack anything.
@@ -44,6 +45,7 @@ struct State {
 
 impl State {
     fn note_error(&mut self, error: &SheafError) {
+        self.failures += 1;
         match error.status {
             Status::NoSpace => self.last_no_space = Some(error.clone()),
             _ => self.last_other_error = Some(error.clone()),
@@ -124,6 +126,11 @@ impl<'a> RetryPolicy<'a> {
     pub fn time_since_first_lack(&self) -> Duration {
         let since = self.state().lacking_since;
         since.map_or(Duration::ZERO, |since| self.context.host.now() - since)
+    }
+
+    /// How many tries have failed so far, of all the attempt's steps and tasks.
+    pub fn failures(&self) -> u64 {
+        self.state.lock().failures
     }
 
     /// Must be held while anything is tried, or the clock takes a slow try for a pause of this process.

@@ -36,7 +36,8 @@ impl Folder {
 }
 
 impl Save {
-    /// Fails if the stored `description` differs from what was written. Says whether it could be read in time.
+    /// Fails if the stored `description` differs from what was written, or the disk fails to read it.
+    /// Says whether it could be read in time.
     pub async fn read_back_description(
         &self,
         description: &Description,
@@ -47,9 +48,13 @@ impl Save {
             folder.files.drop_cached(&path).await?;
             folder.files.read_whole(&path).await
         };
-        let Some(Ok(stored)) = folder.host.timeout(timeouts::FOLDER_FIRST_LATE_CALL, read).await
-        else {
-            return Ok(false);
+        let stored = match folder.host.timeout(timeouts::FOLDER_FIRST_LATE_CALL, read).await {
+            Some(Ok(stored)) => stored,
+            Some(Err(error)) if sheaf_fs::may_be_bad_medium(&error) => {
+                return Err(folder.files.error("read", &path)(error));
+            }
+            // If the save has been put aside, its rename finds that out.
+            Some(Err(_)) | None => return Ok(false),
         };
         if stored != to_file(description) {
             return Err(Status::Corrupt.because(format!("{} is damaged", folder.files.show(&path))));

@@ -42,8 +42,17 @@ impl InFolder {
         // A slow file system has shown its pace in the writing.
         let patience = timeouts::folder_copy(a_node) + 2 * attempt.report.phases.transfer;
         let host = attempt.context.host.clone();
-        let read = Box::pin(self.read_all(attempt, save, root, written));
-        Ok(host.timeout(patience, read).await.transpose().map_err(as_spoilt_write)?.is_some())
+        let retry = attempt.retry.clone();
+        let mut read = Box::pin(self.read_all(attempt, save, root, written));
+        loop {
+            let failures = retry.failures();
+            match host.timeout(patience, &mut read).await {
+                Some(read) => return read.map(|()| true).map_err(as_spoilt_write),
+                None if retry.failures() == failures => return Ok(false),
+                // An error is an answer. It either passes, or has the attempt refused.
+                None => {}
+            }
+        }
     }
 
     async fn read_all(

@@ -236,7 +236,9 @@ impl InFolder {
         loop {
             let describe = || unless_overtaken(Some(&save), save.describe(&description));
             attempt.lease().during(attempt.retrying(describe)).await?;
-            let read_back = || Box::pin(save.read_back_description(&description));
+            let read = || save.read_back_description(&description);
+            let read_back =
+                || Box::pin(async { attempt.lease().during(attempt.retrying(read)).await });
             if reads_back && (is_unread || !read_back().await.map_err(as_spoilt_write)?) {
                 save.put_off_expiry();
             }
