@@ -18,7 +18,7 @@ use bytes::Bytes;
 use nix::errno::Errno;
 use nix::sys::statfs::{EXT4_SUPER_MAGIC, FsType, NFS_SUPER_MAGIC, TMPFS_MAGIC, XFS_SUPER_MAGIC};
 use nix::sys::uio::pwritev;
-use rustix::fs::{FallocateFlags, OFlags, StatxFlags};
+use rustix::fs::{AtFlags, FallocateFlags, OFlags, StatxFlags};
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 use sheaf_net::Buffer;
@@ -82,6 +82,12 @@ fn check_is_own(dir: &Dir, path: &str, file: &File, found: &Metadata) -> io::Res
     Ok(())
 }
 
+/// Whether direct I/O to `file` must be aligned to more than a [`PAGE`].
+fn has_large_sectors(file: &File) -> bool {
+    let found = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
+    found.is_ok_and(|it| it.stx_dio_offset_align.max(it.stx_dio_mem_align) as usize > PAGE)
+}
+
 /// Calls `transfer` for each run of `places`. A run goes on while the next place `joins` it.
 fn for_each_run(
     places: &Extents,
@@ -142,7 +148,7 @@ impl FileIo {
         let open_direct = || {
             let (direct, again) = dir.open_file(path, access | OFlags::DIRECT).ok()?;
             // The name may have been given to another file between the two calls.
-            (again.ino() == found.ino()).then_some(direct)
+            (again.ino() == found.ino() && !has_large_sectors(&direct)).then_some(direct)
         };
         let direct = prefers_direct.then(open_direct).flatten();
         let block = found.blksize().clamp(1, LARGEST_BLOCK);
