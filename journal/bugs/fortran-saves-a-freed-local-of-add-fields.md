@@ -22,8 +22,9 @@ That never refuses a live variable. Memory that was freed and taken again, or a 
 
 **Test.** `interfaces/fortran_saves_a_freed_local_of_add_fields`, and `interfaces/fortran_loads_into_a_freed_copy` for 17 sizes, in two threads, with a heap full of holes.
 
-**Cost.** A call with a variable on the heap reads it twice more, and takes about 2 ms longer besides, or more with many free blocks.
-`sheaf_begin_save` of 100 MB took 29 ms, and 7 ms before. That compares a debug build with a release build, on a busy machine.
+**Cost.** A call with a variable on the heap reads it twice more, and takes 2 to 3 ms longer besides, or more with many free blocks.
+`sheaf_begin_save` of 100 MB took 29 to 37 ms, and 7 ms before. That compares a debug build with a release build, on a busy machine.
 
-**Still open.** Only glibc's allocator gives up all its free blocks in this way. With tcmalloc preloaded, 29 of the test's 204 bad calls were accepted.
+**Still open.** Only glibc's allocator gives up all its free blocks in this way. Others are asked for one block of each size.
+In one run with tcmalloc that refused all the test's bad calls, of which 29 had got through without it.
 Nothing is claimed within 32 MiB of a limit on memory.

@@ -19,6 +19,8 @@ const SMALLEST_BLOCK: usize = 24;
 const LARGEST_CACHED: usize = 1032;
 const CACHED_SIZE_STEP: usize = 16;
 const CACHED_PER_SIZE: usize = 7;
+/// That of tcmalloc.
+const LARGEST_CACHED_ELSEWHERE: usize = 256 << 10;
 
 /// More than the 128 KiB that glibc adds whenever it grows its heap.
 const LEAST_BATCH: usize = 192 << 10;
@@ -37,9 +39,15 @@ pub fn find_freed(regions: &[Range<usize>]) -> Option<usize> {
     for size in cached_sizes.filter(|size| *size >= shortest) {
         claims.add(size, CACHED_PER_SIZE);
     }
+    // Other allocators cache larger blocks too, and first hand out the one that was freed last.
+    let larger_sizes =
+        std::iter::successors(Some(LARGEST_CACHED_ELSEWHERE), |it| Some(it - it / 16));
+    for size in larger_sizes.take_while(|size| *size > LARGEST_CACHED.max(shortest / 2)) {
+        claims.add(size, 1);
+    }
     for size in BLOCK_SIZES {
         if !claims.add_all_free(size.max(shortest).min(BLOCK_SIZES[0])) {
-            // Other allocators sort blocks by size, and first hand out the one that was freed last.
+            // The best that is left is to ask for just what may have been freed.
             lengths.for_each(|length| _ = claims.add(length, 1));
             break;
         }
