@@ -121,7 +121,8 @@ static int make_temporary(char path[4096]) {
     const char *folders[] = {getenv("TMPDIR"), "/tmp", "/dev/shm"};
     int descriptor = -1;
     for (size_t i = 0; i < sizeof folders / sizeof *folders && descriptor < 0; i++) {
-        if (!folders[i] || !*folders[i]) continue;
+        /* ROMIO takes what stands before a colon for the name of a driver. */
+        if (!folders[i] || !*folders[i] || strchr(folders[i], ':')) continue;
         snprintf(path, 4096, "%s/sheaf-XXXXXX", folders[i]);
         descriptor = mkstemp(path);
     }
