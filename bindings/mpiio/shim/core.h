@@ -80,6 +80,7 @@ struct description {
     int *parts;
     size_t part_count;
     struct number fields[2];
+    bool marks_bounds[2];
 };
 
 /* The functions that return an int give zero for success, or else a number that mpi_class() turns

@@ -159,7 +159,15 @@ void shim_describe(int handle, struct description *into) {
                                  numbers,
                                  calloc(has.types + 1, sizeof(int)),
                                  has.types,
-                                 {{0}}};
+                                 {{0}},
+                                 {false, false}};
+    if (constructor == PREDEFINED && size == 0) {
+        /* Open MPI has these markers in Fortran, but its C header lacks them. */
+        char name[MPI_MAX_OBJECT_NAME] = "";
+        PMPI_Type_get_name(type, name, &(int){0});
+        into->marks_bounds[0] = strcmp(name, "MPI_LB") == 0;
+        into->marks_bounds[1] = strcmp(name, "MPI_UB") == 0;
+    }
     if (constructor == PREDEFINED)
         describe_fields(type, envelope_of(type).combiner, size, into->fields);
     if (into->numbers && into->parts && (!is_derived || read_arguments(type, has, into))) return;

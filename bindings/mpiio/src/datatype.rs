@@ -60,8 +60,8 @@ impl TypeLayout {
 struct External {
     element: TypeLayout,
     lower_bound: i64,
-    /// Whether its bounds were set. In a struct, those override the bounds of other parts.
-    is_resized: bool,
+    /// Whether its lower and its upper bound were set. In a struct, those override the bounds of other parts.
+    sets_bounds: [bool; 2],
 }
 
 impl External {
@@ -70,7 +70,7 @@ impl External {
         if description.constructor == Constructor::Predefined {
             let size = Signature::predefined(description.fields)?.external;
             let element = TypeLayout { layout: Layout::dense(size), extent: size as i64 };
-            return Ok(Self { element, lower_bound: 0, is_resized: false });
+            return Ok(Self { element, lower_bound: 0, sets_bounds: description.marks_bounds });
         }
         if description.constructor == Constructor::DistributedArray {
             // Only the native layout can be compared with MPI's.
@@ -83,30 +83,39 @@ impl External {
         let numbers = description.numbers();
         let whole_array = |rank_at: usize| {
             let sizes = &numbers[rank_at + 1..][..numbers[rank_at] as usize];
-            (0, sizes.iter().product::<i64>() * elements[0].extent, true)
+            (0, sizes.iter().product::<i64>() * elements[0].extent, [true; 2])
         };
-        let (lower_bound, extent, is_resized) = match description.constructor {
-            Constructor::Resized => (numbers[0], numbers[1], true),
+        let (lower_bound, extent, sets_bounds) = match description.constructor {
+            Constructor::Resized => (numbers[0], numbers[1], [true; 2]),
             Constructor::Subarray => whole_array(0),
             Constructor::DistributedArray => whole_array(2),
             _ => Self::bounds(&description, &parts)?,
         };
-        Ok(Self { element: TypeLayout { layout, extent }, lower_bound, is_resized })
+        Ok(Self { element: TypeLayout { layout, extent }, lower_bound, sets_bounds })
     }
 
-    /// The lower bound and extent of a derived type, and whether any part was resized. They are
-    /// found by applying the constructor to stand-ins for the parts, each filled from bound to
-    /// bound.
-    fn bounds(description: &Description, parts: &[Self]) -> Result<(i64, i64, bool)> {
-        let is_resized = parts.iter().any(|part| part.is_resized);
-        let filled =
-            |&Self { element: TypeLayout { extent, .. }, lower_bound, is_resized: counts }| {
-                let size = if counts == is_resized { extent.max(0) as u64 } else { 0 };
-                TypeLayout { layout: Layout::dense(size).shift(lower_bound), extent }
+    /// The lower bound and extent of a derived type, and which bounds its parts have set. Each bound
+    /// is found by applying the constructor to stand-ins for the parts, which have one byte at that bound.
+    fn bounds(description: &Description, parts: &[Self]) -> Result<(i64, i64, [bool; 2])> {
+        let outline = |side: usize, counts: &dyn Fn(&Self) -> bool| {
+            let stand_in = |part: &Self| {
+                let extent = part.element.extent;
+                let bound = part.lower_bound + side as i64 * extent;
+                TypeLayout { layout: Layout::dense(counts(part).into()).shift(bound), extent }
             };
-        let outline =
-            construct(description, &parts.iter().map(filled).collect::<Vec<_>>())?.outline();
-        Ok(outline.map_or((0, 0, is_resized), |it| (it.low, it.high - it.low, is_resized)))
+            let stand_ins: Vec<_> = parts.iter().map(stand_in).collect();
+            construct(description, &stand_ins).map(|layout| layout.outline())
+        };
+        let has_bounds = |part: &Self| part.element.extent > 0 || part.sets_bounds.contains(&true);
+        let find = |side: usize| match outline(side, &|part| part.sets_bounds[side])? {
+            None => outline(side, &has_bounds).map(|natural| (natural, false)),
+            set => Ok((set, true)),
+        };
+        let (lower, sets_lower) = find(0)?;
+        let (upper, sets_upper) = find(1)?;
+        let lower = lower.map_or(0, |it| it.low);
+        let upper = upper.map_or(0, |it| it.high - 1);
+        Ok((lower, upper - lower, [sets_lower, sets_upper]))
     }
 }
 

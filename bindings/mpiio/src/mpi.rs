@@ -94,6 +94,8 @@ pub struct Description {
     /// The numbers that a predefined type consists of. The second is empty, unless the type is
     /// complex or a pair.
     pub fields: [Number; 2],
+    /// Whether it is `MPI_LB`, and whether it is `MPI_UB`.
+    pub marks_bounds: [bool; 2],
 }
 
 impl Datatype {
