@@ -295,6 +295,8 @@ impl Dispatch<'_, '_> {
     /// A repair does, since any of them may be one that can succeed.
     fn rebuild_failed(&mut self, grant: Grant, error: SheafError) -> Result<(), SheafError> {
         self.finished(grant, Err(error.clone()));
+        // No manifest will name what it has written, and saving its cell again may need that room.
+        self.attempt.cleanup.note_revoked(grant.epoch);
         if self.attempt.yielding.is_some() || !may_pass(&error) {
             return Ok(());
         }
