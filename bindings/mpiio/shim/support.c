@@ -2,6 +2,7 @@
 #include "shim.h"
 
 #include <stdlib.h>
+#include <string.h>
 
 const int64_t shim_order_c = MPI_ORDER_C;
 const int64_t shim_distribute_none = MPI_DISTRIBUTE_NONE;

@@ -2,7 +2,7 @@
 """Promise 138: unchanged MPI-IO programs work. A job's TMPDIR is named for the time of day, and so has a colon. Under MPICH it must still
 save a stored file. The control's TMPDIR has a dash there."""
 
-from steps import *
+from steps import SCRATCH, Folder, Launch, compiled, exported, require, verdict
 
 SOURCE = """
 #include <mpi.h>

@@ -1,8 +1,9 @@
 #!/usr/bin/python3
-"""Promise 61: views and datatypes give the bytes that MPI defines. An older model gives its file type an extent with MPI_UB, which MPICH still
-has. Two ranks interleave their cells through it, in external32. The controls are MPICH alone, and the native representation."""
+"""Promise 61: views and datatypes give the bytes that MPI defines. An older model gives its file type an extent with MPI_UB,
+which MPICH still has. Two ranks interleave their cells through it, in external32.
+The controls are MPICH alone, and the native representation."""
 
-from steps import *
+from steps import RELEASE, SCRATCH, Folder, Launch, Plain, compiled, require, run, verdict
 
 SOURCE = """
 #include <mpi.h>

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Row 24: a catalog that is away only delays a job. For 3 minutes the catalog answers the ranks, but not the servers. An independent write in
+"""Row 24: a catalog that is away only delays a job. For 180 s the catalog answers ranks, but not servers. An independent write in
 that time, and its close, must succeed. A collective write beside it is only reported. With CONTROL=1 nothing is cut."""
 
 import os
