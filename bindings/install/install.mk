@@ -27,12 +27,13 @@ fill = mkdir -p "$(ROOT)/$(dir $(2))" && sed 's|@PREFIX@|$(abspath $(PREFIX))|; 
 #
 # Cargo's libsheaf.so has no SONAME: a program that is linked against it would otherwise look for a
 # file that Cargo does not make. So the library is linked again, from an archive that has all of it.
+# That also gives it the reserve for small allocations.
 stage:
 	$(if $(shell command -v $(CARGO)),$(CARGO) build --profile $(PROFILE) $(PRODUCTS))
 	install -D -t $(STAGED)/bin $(BUILT)/sheaf
 	mkdir -p $(STAGED)/lib
 	$(CC) -shared -o $(STAGED)/lib/$(SONAME) $(patsubst %,-u %,$(file < bindings/install/symbols.txt)) \
-		$(BUILT)/libsheaf_mpiio.a -lpthread -ldl -lm \
+		-std=gnu11 -O2 -fPIC bindings/mpiio/shim/reserve.c $(BUILT)/libsheaf_mpiio.a -lpthread -ldl -lm $(MPIIO_LINKING) \
 		-Wl,--version-script=bindings/install/exports.map,--gc-sections,--no-undefined,--build-id,-soname,$(SONAME)
 	$(call link_mpiio,$(BUILT),$(STAGED)/lib,-Xlinker --build-id -Xlinker -soname=libsheaf_mpiio_$$mpi.so)
 
