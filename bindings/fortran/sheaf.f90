@@ -48,7 +48,8 @@ module sheaf
 
   type, bind(c) :: c_attribute
     type(c_ptr) :: array = c_null_ptr, name = c_null_ptr
-    integer(c_int) :: type = 0
+    ! C leaves a gap here, which -fpack-derived would close.
+    integer(c_int) :: type = 0, padding = 0
     type(c_ptr) :: value = c_null_ptr
     integer(c_size_t) :: count = 0
   end type
