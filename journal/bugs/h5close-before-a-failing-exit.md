@@ -19,4 +19,4 @@ The bytes stay as `FILE.incomplete` or as a draft, and the job says so. Ranks th
 
 **Cost.** A whole save that was left to `H5close` is set aside too, if the job fails before its next open. Nothing tells the two apart.
 
-**What remains.** The save stands if the job is killed, if the file has no earlier version, or if HDF5 is static and stripped. As with `sheaf rm --after`, what another job commits in the moment of going back would go too.
+**What remains.** The save stands if the job is killed, if the file has no earlier version, or if HDF5 is static and stripped. At first it could also [remove a rival's save](taking-a-save-back-removed-a-rivals.md).

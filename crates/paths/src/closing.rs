@@ -64,6 +64,8 @@ pub struct Ended {
     pub has_committed: bool,
     /// Whether the previous version has been kept as the [replaced](crate::replaced) one.
     pub(crate) has_kept_replaced: bool,
+    /// The inode of the draft that the handle has left.
+    pub(crate) inode: u64,
     /// Whether the handle has changed the file itself.
     pub has_written_in_place: bool,
     /// On every rank, if the close was [doubted](crate::Handle::doubt_close) and has saved the file.
@@ -127,6 +129,7 @@ pub fn leave(
         draft.is_spoiled |= outcome.is_err();
         ended.notices.extend(rights::notice_of_lost_group(place, &before, draft));
         let has_committed = matches!(outcome, Ok(true));
+        ended.inode = draft.inode;
         let has_replaced = has_committed || before.copy != draft.copy;
         ended.has_kept_replaced = has_replaced && place.replaced(id).is_file();
         follow_idle_writers(place, job, &before, draft);

@@ -855,6 +855,9 @@ impl Handle {
         if self.is_close_doubted && has_changed {
             let saved = self.place.version().ok().flatten();
             let was_renamed = comm.any(ended.has_committed);
+            // Another program's file may have the name already.
+            let inode = comm.broadcast(ended.inode);
+            let saved = saved.filter(|found| !was_renamed || found.inode == inode);
             let Self { place, job, draft, .. } = self;
             ended.regret = saved.map(|saved| Regret { place, job, draft, saved, was_renamed });
         }

@@ -223,11 +223,13 @@ pub trait Backend: Drafts + Readers {
     async fn file(&self, context: &Context, name: &FileName) -> Result<File, SheafError>;
 
     /// Removes a file, or only its checkpoints `after` one that is kept, and frees their space.
+    /// It removes nothing that was saved after the file was `seen`, which is now if that is not given.
     async fn remove(
         &self,
         context: &Context,
         name: &FileName,
         after: Option<Checkpoint>,
+        seen: Option<&File>,
     ) -> Result<(), SheafError>;
 
     /// Reads all of every checkpoint of `file` against its checksums.

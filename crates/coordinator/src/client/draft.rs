@@ -61,7 +61,7 @@ impl StoreClient {
         let context = self.context.for_job();
         // The draft comes first. Otherwise it could be committed between the two, and stay.
         let had_draft = context.backend.end_new_draft(&context, job.id).await?;
-        match context.backend.remove(&context, file, None).await {
+        match context.backend.remove(&context, file, None, None).await {
             Err(missing) if missing.status == Status::NotCommitted && had_draft => Ok(()),
             removed => removed,
         }

@@ -132,13 +132,24 @@ impl StoreClient {
 
     /// Removes a file, and frees the space that no attempt in progress still needs.
     pub async fn remove(&self, name: &FileName) -> Result<(), SheafError> {
-        self.context.backend.remove(&self.context, name, None).await
+        self.context.backend.remove(&self.context, name, None, None).await
     }
 
     /// Removes the checkpoints of a file that are above `number`, which must be kept. They then
     /// count as never committed.
     pub async fn go_back(&self, name: &FileName, number: Checkpoint) -> Result<(), SheafError> {
-        self.context.backend.remove(&self.context, name, Some(number)).await
+        self.context.backend.remove(&self.context, name, Some(number), None).await
+    }
+
+    /// As [`Self::go_back`], for a caller that has decided on it by a record that it has `seen`.
+    /// Whatever was saved since then stays.
+    pub async fn go_back_from(
+        &self,
+        name: &FileName,
+        seen: &File,
+        number: Checkpoint,
+    ) -> Result<(), SheafError> {
+        self.context.backend.remove(&self.context, name, Some(number), Some(seen)).await
     }
 
     /// Deletes every object that nothing needs any more.

@@ -468,10 +468,14 @@ impl Backend for InFolder {
         context: &Context,
         name: &FileName,
         after: Option<Checkpoint>,
+        seen: Option<&File>,
     ) -> Result<(), SheafError> {
         retrying(context, || self.folder.check()).await?;
         let checkpoints = self.folder.checkpoints(name)?;
-        let seen = retrying(context, || checkpoints.record()).await?;
+        let seen = match seen {
+            Some(seen) => seen.clone(),
+            None => retrying(context, || checkpoints.record()).await?,
+        };
         // Even a file that does not exist may have the trash of a removal that died.
         let removed = retrying(context, || self.folder.remove(name, after, &seen)).await;
         if seen == File::default() {

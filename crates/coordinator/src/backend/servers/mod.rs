@@ -243,8 +243,12 @@ impl Backend for OnServers {
         context: &Context,
         name: &FileName,
         after: Option<Checkpoint>,
+        seen: Option<&File>,
     ) -> Result<(), SheafError> {
-        let file = self.file(context, name).await?;
+        let file = match seen {
+            Some(seen) => seen.clone(),
+            None => self.file(context, name).await?,
+        };
         if file.checkpoints.is_empty() {
             // An earlier removal may have found no quorum, and a rollback would then undo it.
             context.retry_catalog(|| context.ledger.require_durable()).await?;
