@@ -17,4 +17,4 @@
 
 **Cost.** The lease is 2 ms, or 0.1 ms for each rank. A barrier of only some ranks takes that much longer after an independent write.
 Independent reads through a handle for writing cost one request to rank 0 in each lease, and wait for it if it is paused.
-If rank 0 has no descriptor left, such a barrier waits for up to seven minutes, and the close then fails. To go on would let rank 0 read old bytes.
+At first such a barrier [waited for a rank 0 without descriptors](barrier-waited-for-a-rank-without-descriptors.md).

@@ -6,11 +6,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
+use std::fs::File;
 use std::future::poll_fn;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -84,14 +86,21 @@ fn listen(ip: IpAddr, key: HubKey) -> io::Result<SocketAddr> {
         let _context = runtime.enter();
         TcpListener::from_std(listener)?
     };
+    let spare = spare_descriptor();
     thread_builder().name("sheaf-hub".into()).spawn(move || {
         block_signals();
-        runtime.block_on(accept(listener, tls));
+        runtime.block_on(accept(listener, tls, spare));
     })?;
     Ok(address)
 }
 
-async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>) {
+/// Holds a place for one connection. Without it, ranks would wait for a rank zero whose program has taken
+/// all its descriptors, and which may itself be waiting for them in a barrier.
+fn spare_descriptor() -> Option<File> {
+    above_standard(|| File::open("/dev/null")).ok()
+}
+
+async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, mut spare: Option<File>) {
     let mut strangers = VecDeque::<Stranger>::new();
     loop {
         strangers.retain(|stranger| !stranger.greeting.is_finished());
@@ -102,7 +111,14 @@ async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>) {
         }
         let arrival = poll_fn(|context| {
             occupy_standard_descriptors();
-            listener.poll_accept(context)
+            let mut arrival = listener.poll_accept(context);
+            if matches!(arrival, Poll::Ready(Err(_))) && spare.is_some() {
+                spare = None;
+                arrival = listener.poll_accept(context);
+            }
+            // While no descriptor is free every accept fails, so this is soon tried again.
+            spare = spare.take().or_else(spare_descriptor);
+            arrival
         });
         match arrival.await.map_err(explain_shortage) {
             Ok((stream, _)) => {
