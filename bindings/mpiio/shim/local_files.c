@@ -180,6 +180,18 @@ static int or_nothing(int descriptor, const char *path, int flags) {
     return NEXT(open)("/dev/null", flags & O_ACCMODE);
 }
 
+/* MPI opens a draft by its name, and ROMIO may do so long after MPI_File_open. A link in its place is
+ * never Sheaf's, and could lead the job's writes into one of its user's private files. */
+static int flags_for(const char *path) {
+    static const char folder[] = "sheaf-incomplete";
+    size_t length = sizeof folder - 1;
+    const char *end = path ? strrchr(path, '/') : NULL;
+    if (!end || (size_t)(end - path) < length) return 0;
+    const char *start = end - length;
+    bool is_among_drafts = memcmp(start, folder, length) == 0 && (start == path || start[-1] == '/');
+    return is_among_drafts ? O_NOFOLLOW : 0;
+}
+
 #define OPEN(function)                                                                             \
     int asked_##function(const char *path, int flags, ...) __asm__(#function);                     \
     int asked_##function(const char *path, int flags, ...) {                                       \
@@ -190,7 +202,7 @@ static int or_nothing(int descriptor, const char *path, int flags) {
         bool is_query = flags == O_RDONLY && mode == MODE_OF_FORMAT_QUERY && path &&               \
                         is_pnetcdf(__builtin_return_address(0));                                   \
         if (is_query && open_for_format(with_prefix(path), &descriptor)) return descriptor;        \
-        return or_nothing(NEXT(function)(path, flags, mode), path, flags);                         \
+        return or_nothing(NEXT(function)(path, flags | flags_for(path), mode), path, flags);       \
     }
 
 OPEN(open)
