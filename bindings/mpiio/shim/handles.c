@@ -356,7 +356,10 @@ static int close_after_finalize(const struct file *file) {
 
 EXPORT(File_close, (MPI_File *handle)) {
     struct file *file = handle ? find_open_or_finalized(*handle) : NULL;
-    if (!file) return NATIVE(File_close)(handle);
+    if (!file) {
+        forget_dropped_writes(NULL);
+        return NATIVE(File_close)(handle);
+    }
     /* These may read the file, so it must still be listed. */
     enum hdf5_close hdf5_close = is_open(file) ? judge_hdf5_close(file, __builtin_return_address(0)) : FINISHED;
     bool is_refused = is_open(file) && is_refused_by_hdf5(file);
@@ -366,6 +369,7 @@ EXPORT(File_close, (MPI_File *handle)) {
     /* An ordinary path's draft stays in sight whenever its close fails. */
     if (file->is_unfinished && file->path) abandon(file);
     if (!file->is_unfinished) abandon_if_incomplete(file);
+    forget_dropped_writes(file);
     pass_writes_on(file);
     bool is_by_pnetcdf_abort = is_open(file) && is_aborted_by_pnetcdf(file);
     file->is_aborted = (is_open(file) && is_aborted_by_netcdf(file)) || is_by_pnetcdf_abort || is_refused;

@@ -3,6 +3,7 @@
 
 #include <errno.h>
 #include <fcntl.h>
+#include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -120,6 +121,33 @@ int ncmpi_close(int id) {
     /* Whether or not PnetCDF has freed any hints, the next deletion is the program's. */
     just_aborted = 0;
     return status == NC_NOERR && pending > 0 ? NC_EPENDING : status;
+}
+
+/* A static PnetCDF's close cannot be taken over. Its warning is the only sign that it drops a write. */
+static void look_for_dropped_writes(const char *format) {
+    static const char warning[] = "PnetCDF warning: %d nonblocking put requests still pending";
+    if (format && strncmp(format, warning, sizeof warning - 1) == 0) is_pnetcdf_dropping_requests = true;
+}
+
+int __vprintf_chk(int level, const char *format, va_list values);
+
+#define PRINT(function, parameters, call)                                                          \
+    int seen_##function parameters __asm__(#function);                                             \
+    int seen_##function parameters {                                                               \
+        look_for_dropped_writes(format);                                                           \
+        va_list values;                                                                            \
+        va_start(values, format);                                                                  \
+        int length = call;                                                                         \
+        va_end(values);                                                                            \
+        return length;                                                                             \
+    }
+
+PRINT(printf, (const char *format, ...), __vprintf_chk(0, format, values))
+PRINT(__printf_chk, (int level, const char *format, ...), __vprintf_chk(level, format, values))
+
+void forget_dropped_writes(const struct file *closed) {
+    bool is_main_handle_next = closed && closed->is_for_independent_mode && !closed->is_main_handle;
+    if (pnetcdf_call != CLOSING && !is_main_handle_next) is_pnetcdf_dropping_requests = false;
 }
 
 bool may_move_variables(const struct file *file) {

@@ -463,6 +463,8 @@ extern _Thread_local enum creation next_creation;
 extern _Thread_local enum pnetcdf_call { NO_CALL, OPENING, SYNCING, CLOSING } pnetcdf_call;
 /* Whether this ncmpi_close has found writes pending. It drops them, closes the file, and only then fails. */
 extern _Thread_local bool is_pnetcdf_dropping_requests;
+/* In each close, where `closed` is null for a file that is only MPI's. Keeps that mark from the next file. */
+void forget_dropped_writes(const struct file *closed);
 /* Whether a read that fails may lose bytes. To make room for a header PnetCDF writes what it reads, whatever the result. */
 bool may_move_variables(const struct file *file);
 /* A hint that means nothing, by which local_files.c sees that PnetCDF reads its hints. */
