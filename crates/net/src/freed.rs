@@ -24,8 +24,10 @@ const LARGEST_CACHED_ELSEWHERE: usize = 256 << 10;
 
 /// More than the 128 KiB that glibc adds whenever it grows its heap.
 const LEAST_BATCH: usize = 192 << 10;
-/// The heap grows by no more than about this.
-const LARGEST_BATCH: usize = 16 << 20;
+/// How much memory the blocks of one size may bring in. A heap may have any amount that is free and untouched.
+const MOST_TOUCHED: usize = 4 << 20;
+/// Only the start of a block is written.
+const PAGE: usize = 4 << 10;
 /// A heap grows once no free block fits. One growth alone may have been another thread's.
 const GROWTHS: usize = 3;
 
@@ -104,15 +106,18 @@ impl Claims {
         true
     }
 
-    /// Claims blocks until no free one has this `size`, and says whether that is known to be so.
+    /// Claims blocks until no free one has this `size`, or it has as many as it may. Says whether it got so far.
     fn add_all_free(&mut self, size: usize) -> bool {
         let (mut heap, mut in_use) = heap_figures();
         let mut since_growth = 0_usize;
         let mut growths = 0;
-        while growths < GROWTHS {
+        let mut allowed = MOST_TOUCHED / size.min(PAGE);
+        while growths < GROWTHS && allowed > 0 {
             // The figures take a walk over all free blocks, so a large heap gets large batches.
-            let batch = (since_growth / 2).clamp(LEAST_BATCH, LARGEST_BATCH);
-            if !self.add(size, batch.div_ceil(size)) {
+            let batch = (since_growth / 2).max(LEAST_BATCH);
+            let count = batch.div_ceil(size).min(allowed);
+            allowed -= count;
+            if !self.add(size, count) {
                 return false;
             }
             let (heap_now, in_use_now) = heap_figures();
