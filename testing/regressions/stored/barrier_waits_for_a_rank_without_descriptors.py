@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""Promises 7 and 140. Rank 0's program holds all its descriptors for a while. Meanwhile rank 2 writes, and makes a barrier with rank 3, twice.
+"""Promises 7 and 140. Rank 0's program holds all its descriptors. Meanwhile rank 2 writes, and makes a barrier with rank 3, twice.
 Those barriers must end, every rank must then read the write, and the close must succeed."""
-from steps import *
+from steps import Folder, Steps, exported, verdict
 
 steps = ["open a world new sheaf:f", "0: write a 0 100 o", "sync a", "barrier world", "0: hoard", "meet",
          "2: write a 0 100 m", "2,3: barrier pair", "2: write a 0 100 n", "2,3: barrier pair => barrier", "meet",

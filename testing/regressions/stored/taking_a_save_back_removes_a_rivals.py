@@ -1,12 +1,15 @@
 #!/usr/bin/python3
 """Promise 47: a close that succeeds has committed. A job fails after H5close, so each of its ranks takes its half save back.
 A rival saves the file between two ranks' turns, or while one rank is held before one of its looks at the file. That save must stay."""
+import importlib
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from hdf5_endings import *
+from hdf5_endings import Run
+from steps import HERE, Cluster, Folder, Launch, eventually, hdf5_program, require, shim, verdict
 
 sys.path.insert(0, str(HERE.parent / "folder"))
-from trap import Trap
+Trap = importlib.import_module("trap").Trap
 
 # Those up to the one on which the going back rests.
 LOOKS = 3
