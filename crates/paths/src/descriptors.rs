@@ -24,6 +24,8 @@ const WRITES: u32 = 0o200;
 #[derive(PartialEq, Eq)]
 pub struct Descriptor {
     link: PathBuf,
+    /// Another thread may close and delete a namesake elsewhere, whose number and inode are then used again.
+    dir: PathBuf,
     pub device: u64,
     pub inode: u64,
 }
@@ -98,7 +100,8 @@ pub fn list(is_wanted: impl Fn(&OsStr, bool) -> bool) -> io::Result<Vec<Descript
             return None;
         }
         let found = fs::metadata(&link).ok().filter(fs::Metadata::is_file)?;
-        Some(Descriptor { link, device: found.dev(), inode: found.ino() })
+        let dir = target.parent()?.into();
+        Some(Descriptor { link, dir, device: found.dev(), inode: found.ino() })
     };
     let mut descriptors = Vec::new();
     for entry in fs::read_dir("/proc/self/fd")? {
