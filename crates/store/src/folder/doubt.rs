@@ -49,7 +49,11 @@ impl Checkpoints {
         }
         let is_damaged = async |description: Description| {
             let is_held = |object| description.objects.contains_key(&object);
-            description.checkpoint.number == number || objects_named_in(damage).any(is_held)
+            // The number may have been used again since the damage was met.
+            let kept = &description.checkpoint;
+            let may_be_meant = objects_named_in(damage).next().is_none()
+                || objects_named_in(damage).any(|object| object.attempt == kept.attempt);
+            (kept.number == number && may_be_meant) || objects_named_in(damage).any(is_held)
         };
         self.note_each(is_damaged).await
     }
