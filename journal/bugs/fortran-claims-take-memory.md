@@ -1,4 +1,4 @@
-# The search for freed Fortran variables takes the model's memory (open)
+# The search for freed Fortran variables takes the model's memory
 
 **Showed.** A correct program saved 40 MB, and a small allocatable too. That breaks promises 18 and 27.
 
@@ -12,5 +12,9 @@
 
 **Cause.** `Claims::add_all_free` in crates/net/src/freed.rs writes to every free block, and goes on until the heap has grown three times, for each of four sizes.
 Each growth adds a whole pad, which the check of the headroom does not count, and glibc need not give it back.
+
+**Fix.** The claims of each size may touch 4 MiB, and take 16 MiB of addresses. In a heap with more free room than that, a freed variable can be missed.
+
+**Still open.** In a heap with hundreds of thousands of free blocks, a call takes a second or more longer.
 
 **Test.** `interfaces/fortran_claims_fill_a_padded_heap`, `interfaces/fortran_claims_touch_unused_pages` and `interfaces/fortran_claims_use_up_the_limit`.

@@ -26,6 +26,8 @@ const LARGEST_CACHED_ELSEWHERE: usize = 256 << 10;
 const LEAST_BATCH: usize = 192 << 10;
 /// How much memory the blocks of one size may bring in. A heap may have any amount that is free and untouched.
 const MOST_TOUCHED: usize = 4 << 20;
+/// How many addresses they may take.
+const MOST_CLAIMED: usize = 16 << 20;
 /// Only the start of a block is written.
 const PAGE: usize = 4 << 10;
 /// A heap grows once no free block fits. One growth alone may have been another thread's.
@@ -111,7 +113,7 @@ impl Claims {
         let (mut heap, mut in_use) = heap_figures();
         let mut since_growth = 0_usize;
         let mut growths = 0;
-        let mut allowed = MOST_TOUCHED / size.min(PAGE);
+        let mut allowed = (MOST_TOUCHED / size.min(PAGE)).min(MOST_CLAIMED / size);
         while growths < GROWTHS && allowed > 0 {
             // The figures take a walk over all free blocks, so a large heap gets large batches.
             let batch = (since_growth / 2).max(LEAST_BATCH);
