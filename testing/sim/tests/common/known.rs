@@ -8,7 +8,7 @@ use sheaf_sim::{Promise, Scenario, Violation};
 /// The seeds that meet an open bug, in scenarios that otherwise hold.
 pub const KNOWN_SEEDS: &[KnownSeed] = &[
     KnownSeed(Scenario::Drafts, 1666, Failure(Promise::Progress, "a call took 32.")),
-    KnownSeed(Scenario::StuckLongTasks, 0, Failure(Promise::Progress, "it hangs")),
+    KnownSeed(Scenario::StuckLongTasks, 6, Failure(Promise::Progress, "it hangs")),
 ];
 
 /// How an open bug shows: the promise that it breaks, and some words of the description.

@@ -1,0 +1,11 @@
+# The error handler of a failed open got a file
+
+**Showed.** MPI gives that handler `MPI_FILE_NULL`. For a stored file it got an open one, so a model took its cold start for a failed read, and aborted.
+
+**Found by.** A tester of the clients.
+
+**Cause.** `conclude_and_close` in `bindings/mpiio/shim/errors.c` calls the handler on the stand-in.
+
+**Fix.** None yet.
+
+**Test.** `stored/handler_of_a_failed_open_gets_a_file`.
