@@ -8,6 +8,6 @@
 
 **Cause.** `read_back` in `backend/folder/read_back.rs` times out before its retries do, and takes that for a stuck read. Only the save's memory says that the checkpoint is unread, so `overdue` in `store/src/folder/overdue.rs` counts it as whole.
 
-**Fix.** A read-back counts as stuck only if no try has failed during its time limit. So an error that lasts fails the save. A checkpoint whose read-back really was stuck still counts as whole in a full folder.
+**Fix.** A read-back counts as stuck only if no try has failed during its time limit. So an error that lasts fails the save. A read-back that really is stuck had [a bug of its own](unread-save-pushes-out-the-only-checkpoint.md).
 
 **Test.** `folder/unreadable_save_pushes_out_the_only_checkpoint`.

@@ -25,7 +25,7 @@ use super::{Folder, Save};
 use crate::SegmentReader;
 
 /// Each takes a stripe of memory, and its index.
-const SEGMENTS_AT_ONCE: usize = 8;
+pub(super) const SEGMENTS_AT_ONCE: usize = 8;
 
 /// What earlier tries have found.
 #[derive(Default)]
@@ -186,15 +186,21 @@ pub(super) async fn read_through(
     segment: &Segment,
 ) -> Result<(), SheafError> {
     for entry in reader.entries(segment).await? {
-        read_entry(reader, &entry).await?;
+        read_entry(reader, &entry, || ()).await?;
     }
     Ok(())
 }
 
-async fn read_entry(reader: &dyn SegmentReader, entry: &Entry) -> Result<(), SheafError> {
+/// `progress` is told of each stripe.
+pub(super) async fn read_entry(
+    reader: &dyn SegmentReader,
+    entry: &Entry,
+    progress: impl Fn(),
+) -> Result<(), SheafError> {
     let stripe = reader.stripe();
     for start in (0..entry.data.length()).step_by(stripe as usize) {
         reader.read_entry(entry, ByteRange::at(start, stripe), None).await?;
+        progress();
     }
     Ok(())
 }

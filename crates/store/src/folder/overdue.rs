@@ -10,7 +10,7 @@ use sheaf_core::folder::{
     flat_image, object_path,
 };
 use sheaf_core::timeouts::{FOLDER_LASTING_ERROR, FOLDER_SLOWEST_LOOK};
-use sheaf_core::{Checkpoint, FileName, SheafError, Status};
+use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status};
 
 use super::change::Change;
 use super::objects::for_all;
@@ -79,7 +79,8 @@ impl Folder {
         options: FolderOptions,
     ) -> Result<(), SheafError> {
         let look = self.no_change(file)?;
-        if look.overdue(options).await?.is_empty() {
+        let mut read_back = None;
+        if look.overdue(options, &mut read_back).await?.is_empty() {
             return Ok(());
         }
         let expire = async |change: Change| {
@@ -87,7 +88,7 @@ impl Folder {
             let compared = look.compared.lock().clone();
             *change.compared.lock() = compared;
             change.take_turn(|| change.check_holder_is_decided()).await?;
-            let overdue = change.overdue(options).await?;
+            let overdue = change.overdue(options, &mut read_back).await?;
             // A power cut must not take the newest back, and leave the others removed.
             self.sync_dir(&change.checkpoints.dir).await?;
             change.checkpoints.sync_old_names().await?;
@@ -120,10 +121,16 @@ impl Change {
         }
     }
 
-    /// The checkpoints that should have expired under the newest.
-    async fn overdue(&self, options: FolderOptions) -> Result<Vec<Checkpoint>, SheafError> {
+    /// The checkpoints that should have expired under the newest. `read_back` remembers the save whose
+    /// checkpoint has been read to that end.
+    async fn overdue(
+        &self,
+        options: FolderOptions,
+        read_back: &mut Option<AttemptId>,
+    ) -> Result<Vec<Checkpoint>, SheafError> {
         let Some(newest) = self.checkpoints.newest_in_time().await? else { return Ok(Vec::new()) };
         let mut newest = newest.description?;
+        let own_keep = newest.policy.keep;
         let remembered = newest.policy.after(self.checkpoints.policy(options).await?);
         newest.policy = options.policy_for(&self.checkpoints.file, Some(remembered));
         if newest.policy.format == Format::Flat {
@@ -138,8 +145,14 @@ impl Change {
         if let Some(put_back) = self.last_put_back(&overdue, &newest).await? {
             overdue.retain(|number| *number > put_back);
         }
-        if !overdue.is_empty() && !self.is_in_order(&newest).await? {
-            overdue.clear();
+        if overdue.is_empty() || !self.is_in_order(&newest).await? {
+            return Ok(Vec::new());
+        }
+        // Its save may have left the others because it could not read it back, which nothing records.
+        let may_be_unread = own_keep.min(newest.policy.keep).get() == 1;
+        if may_be_unread && *read_back != Some(newest.checkpoint.attempt) {
+            Box::pin(self.folder.read_back_kept(&newest.checkpoint)).await?;
+            *read_back = Some(newest.checkpoint.attempt);
         }
         Ok(overdue)
     }

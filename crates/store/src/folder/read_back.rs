@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_core::folder::{DESCRIPTION, Description};
 use sheaf_core::image::{Root, Segment};
+use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{SheafError, Status, timeouts};
-use sheaf_format::folder::to_file;
+use sheaf_format::folder::{from_file, to_file};
 
-use super::inherited::read_through;
+use super::inherited::{SEGMENTS_AT_ONCE, read_entry, read_through};
+use super::stuck::Late;
 use super::{Folder, Save};
 
 impl Folder {
@@ -32,6 +35,35 @@ impl Folder {
         let reader = self.uncached_reader(dir);
         reader.manifest(root).await?;
         reader.list(root).await.map(drop)
+    }
+
+    /// Fails unless all of the `kept` checkpoint can be read, and is whole. That may be slow, but not stuck.
+    pub(super) async fn read_back_kept(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {
+        let (folder, root) = (self.clone(), kept.root.clone());
+        let read = async move { folder.read_back_committed(&root).await };
+        let files = format!("{}/*", kept.root.dir);
+        let read = self.unless_stuck(files, timeouts::FOLDER_SLOWEST_LOOK, read).await;
+        let why = format!("the files of checkpoint {} do not answer", kept.number);
+        read.map_err(|Late| Status::Unavailable.because(why))?
+    }
+
+    async fn read_back_committed(&self, root: &Root) -> Result<(), SheafError> {
+        let path = format!("{}/{DESCRIPTION}", root.dir);
+        self.files.drop_cached(&path).await.map_err(self.files.error("read", &path))?;
+        if from_file::<Description>(&self.read_stored(&path).await?.unwrap_or_default()).is_err() {
+            return Err(Status::Corrupt.because(format!("{} is damaged", self.files.show(&path))));
+        }
+        let reader = &*self.uncached_reader(&root.dir);
+        let segments = reader.manifest(root).await?.segments();
+        reader.list(root).await?;
+        let read = |segment: Arc<Segment>| async move {
+            for entry in reader.entries(&segment).await? {
+                read_entry(reader, &entry, || self.stuck.note_answer()).await?;
+            }
+            Ok(())
+        };
+        let reads = Vec::from_iter(segments.into_values().map(read));
+        stream::iter(reads).buffer_unordered(SEGMENTS_AT_ONCE).try_collect().await
     }
 }
 
