@@ -136,6 +136,16 @@ mod tests {
     }
 
     #[test]
+    fn a_writer_does_not_make_do_with_a_minority_of_the_servers() {
+        let mut servers = OutOfTouch::new(&cluster(10, 0));
+        let stripe = RefusedStripe { since: SECOND, other_in_touch: Some(SECOND) };
+        for id in 0..9 {
+            servers.refused(ServerId(id), stripe, 5 * SECOND);
+            assert_eq!(servers.shuns_most(6 * SECOND), id >= 5);
+        }
+    }
+
+    #[test]
     fn a_catalog_that_is_away_is_waited_for_but_not_for_ever() {
         let mut servers = OutOfTouch::new(&cluster(10, 0));
         servers.stored(SERVER);
