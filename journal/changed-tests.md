@@ -530,7 +530,7 @@ The model's `Crawl` still has at most two aggregators, where it had three before
 | `paused_rank_gets_another_status_from_a_refused_join` | it missed once, when no try's pause was valid, as happens if the paused rank leads its node. It now goes on past four tries until one is. Its verdict is the same | as strict |
 | `servers_cut_off_from_the_catalog_fail_an_independent_write`, again | the cut lasts until the job has ended, and not 50 s, which was just the time of the refusal. It is `always` again | stricter |
 | the tests of `out_of_touch.rs` | rewritten for the new rule. A second reader missed the check of `shuns_most`, which is back | another rule |
-| `catalog_away.rs`, which is new | after it failed, it asks for one group and at most one server with hedges, in place of exactly nine stripes | **looser** than its first draft |
+| `catalog_away.rs`, which is new | after it failed, it asks for one group and at most one server with hedges, in place of exactly nine stripes. Two readers ask for a bound on the total, which it lacks | **looser** than its first draft |
 | `test_a_save_with_a_full_heap_does_not_end_the_process`, which is new | after it failed in 3 runs of 100, it also allows `UNAVAILABLE`, which is an open bug | **looser** than its first draft |
 | `one_bad_block.c` | a second reader found that it spoils every large write, where its first version spoilt six. A read-back that only sampled would pass | **looser** for detection, stricter for recovery |
 | `known.rs`, again | the hang of `stuck-long-tasks` has moved from seed 0 to seed 6, and `crawling` 111 must hold | as strict |

@@ -6,6 +6,6 @@
 
 **Cause.** `flags_for` in `bindings/mpiio/shim/local_files.c` adds `O_NOFOLLOW` to opens for reading too.
 
-**Fix.** None yet.
+**Fix.** Only an open that can change the file refuses a link.
 
 **Test.** `paths/link_among_drafts_cannot_be_read`.

@@ -182,7 +182,8 @@ static int or_nothing(int descriptor, const char *path, int flags) {
 
 /* MPI opens a draft by its name, and ROMIO may do so long after MPI_File_open. A link in its place is
  * never Sheaf's, and could lead the job's writes into one of its user's private files. */
-static int flags_for(const char *path) {
+static int flags_for(const char *path, int flags) {
+    if (!(flags & (O_WRONLY | O_RDWR | O_CREAT | O_TRUNC))) return 0;
     static const char folder[] = "sheaf-incomplete";
     size_t length = sizeof folder - 1;
     const char *end = path ? strrchr(path, '/') : NULL;
@@ -202,7 +203,7 @@ static int flags_for(const char *path) {
         bool is_query = flags == O_RDONLY && mode == MODE_OF_FORMAT_QUERY && path &&               \
                         is_pnetcdf(__builtin_return_address(0));                                   \
         if (is_query && open_for_format(with_prefix(path), &descriptor)) return descriptor;        \
-        return or_nothing(NEXT(function)(path, flags | flags_for(path), mode), path, flags);       \
+        return or_nothing(NEXT(function)(path, flags | flags_for(path, flags), mode), path, flags);       \
     }
 
 OPEN(open)
