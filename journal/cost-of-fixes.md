@@ -181,3 +181,13 @@ Only the fixes together were timed, and nothing with a fault or through Fortran.
 A save is the median that `sheaf bench -n 16 --nodes 4` gives, of 4 large saves or 40 small ones. All runs together took 25% more processor time.
 Where disks are the limit, a save on servers takes twice as long: a tester's paced save with 120 s of writes took 256 to 318 s, which is past the four minutes that the first user has.
 Only the fixes together were timed, on one machine. MPI-IO was not, nor its read-back on Lustre, nor the copy of a path that is left to MPI.
+
+## Costs that testers saw in single fixes
+
+These are single runs on a loaded machine.
+
+| fix | cost |
+| --- | --- |
+| [an etcd head is seconded](bugs/flipped-version-in-etcd-splits-the-members.md) | the median of ten jobs' small calls was 1.5 to 2 times as long, under faults |
+| [large collective writes are compressed](bugs/large-collective-write-was-not-compressed.md) | with `SHEAF_COMPRESS=on`, fine-grained ones take 2 to 9 times as long, and up to 165 MB more on one rank |
+| [Fortran looks for freed variables](bugs/fortran-claims-take-memory.md) | 2 to 3 ms a call, and two more passes over each variable on the heap |
