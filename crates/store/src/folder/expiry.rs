@@ -3,8 +3,12 @@
 //! It takes nothing on trust from the save: it sees for itself that the new checkpoint is whole, and that no
 //! description or note asks to keep more. An answer that does not come only puts it off.
 //!
-//! Only the length of each file shows that a checkpoint which is to stay is whole. That is a call for each, and
-//! a large job's checkpoint has thousands. So its outcome comes first, and the expiry follows in the background.
+//! Where a file keeps one checkpoint, none expires until all of the one that stays has been read from the disk.
+//! Nothing records a reading, so only this process's own counts. [`Change::confirm`] has that rule.
+//!
+//! Otherwise only the length of each file shows that a checkpoint which is to stay is whole. That is a call
+//! for each, and a large job's checkpoint has thousands. So its outcome comes first, and the expiry follows
+//! in the background.
 //!
 //! Leaving the job waits for such an expiry. The job's death, or anybody's next commit, cuts it short. The next
 //! save then finds a checkpoint too many, and makes up for that before its outcome. So none pile up.
@@ -17,8 +21,9 @@ use futures::future::join3;
 use sheaf_core::folder::{
     Asks, Condition, Description, Expiry, FEW_FILES, FolderOptions, Found, group_of, object_path,
 };
+use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::retry::may_pass;
-use sheaf_core::{Checkpoint, SheafError, Status, timeouts};
+use sheaf_core::{AttemptId, Checkpoint, SheafError, Status, timeouts};
 use sheaf_net::Step;
 
 use super::Folder;
@@ -38,6 +43,14 @@ pub(super) enum Due {
     Now(Result<Vec<Checkpoint>, SheafError>),
     /// Nothing has been looked at yet. The file has these numbers.
     AfterOutcome(Vec<Checkpoint>),
+}
+
+/// Checkpoints that may expire, as far as lengths show. [`Change::confirm`] has the last word.
+#[derive(Default)]
+pub(super) struct PushedOut {
+    pub numbers: Vec<Checkpoint>,
+    /// The newest that seems whole, and so stays.
+    by: Option<KeptCheckpoint>,
 }
 
 /// What a look at an older checkpoint has found.
@@ -84,7 +97,7 @@ impl Change {
         if committed.objects.len() > FEW_FILES && missed(committed, &numbers) == 0 {
             return Due::AfterOutcome(numbers);
         }
-        Due::Now(self.expiring(committed, numbers, options, Duration::ZERO).await)
+        Due::Now(self.expiring(committed, numbers, options).await)
     }
 
     /// The expiry that is [`Due::AfterOutcome`]. It counts as begun at once, or the job could leave before it.
@@ -96,42 +109,83 @@ impl Change {
     ) -> impl Future<Output = ()> {
         self.folder.promised_chores.update(|count| *count += 1);
         async move {
-            let expiring = self.expiring(&committed, numbers, options, Duration::ZERO).await;
+            let expiring = self.expiring(&committed, numbers, options).await;
             self.expire_or_leave(expiring).await;
             self.folder.promised_chores.update(|count| *count -= 1);
         }
     }
 
-    /// Those of the file's `numbers` that expire under the checkpoint that has this `description`.
-    pub(super) async fn expiring(
+    /// Those of the file's `numbers` that expire under the checkpoint just `committed`. If the file keeps
+    /// no other, its save must have read that back.
+    async fn expiring(
+        &self,
+        committed: &Description,
+        numbers: Vec<Checkpoint>,
+        options: FolderOptions,
+    ) -> Result<Vec<Checkpoint>, SheafError> {
+        let patience = timeouts::folder_expiry_patience(missed(committed, &numbers));
+        let pushed_out = self.pushed_out(committed, numbers, options, Duration::ZERO).await?;
+        let mut read_back = Some(committed.checkpoint.attempt);
+        self.confirm(pushed_out, committed.policy.keep, &mut read_back, patience).await
+    }
+
+    /// Gives the numbers of the `pushed_out`, once it is safe to remove them from a file that may `keep` so
+    /// few. `read_back` remembers the save whose checkpoint this process has read to its end.
+    pub(super) async fn confirm(
+        &self,
+        pushed_out: PushedOut,
+        keep: NonZero<u32>,
+        read_back: &mut Option<AttemptId>,
+        patience: Duration,
+    ) -> Result<Vec<Checkpoint>, SheafError> {
+        let PushedOut { numbers, by } = pushed_out;
+        let Some(staying) = by.filter(|_| !numbers.is_empty()) else { return Ok(Vec::new()) };
+        if keep.get() == 1 && *read_back != Some(staying.attempt) {
+            Box::pin(self.folder.read_back_kept(&staying, patience)).await?;
+            *read_back = Some(staying.attempt);
+        }
+        Ok(numbers)
+    }
+
+    /// Those of the file's `numbers` that may expire under the checkpoint that has this `description`.
+    pub(super) async fn pushed_out(
         &self,
         description: &Description,
         numbers: Vec<Checkpoint>,
         options: FolderOptions,
         least_patience: Duration,
-    ) -> Result<Vec<Checkpoint>, SheafError> {
+    ) -> Result<PushedOut, SheafError> {
         let patience = timeouts::folder_expiry_patience(missed(description, &numbers));
         let patience = self.folder.stuck.allowing_for_slowness(patience.max(least_patience));
         let inspected = self.inspect_older(description, numbers.clone(), patience).await?;
         let objects = |it: &&Inspected| it.asks.may_exceed(it.number, description, options);
         if let Some(older) = inspected.iter().find(objects) {
             self.warn_none_expires(older, description.policy.keep);
-            return Ok(Vec::new());
+            return Ok(PushedOut::default());
         }
         let expiring = pushed_out_by(description, &inspected);
         if expiring.is_empty() {
-            return Ok(expiring);
+            return Ok(PushedOut::default());
         }
         match self.inspect_newest(description, patience).await? {
-            Condition::Whole(_) => Ok(expiring),
-            Condition::Unknown => Ok(Vec::new()),
+            Condition::Whole(_) => {
+                Ok(PushedOut { numbers: expiring, by: Some(description.checkpoint.clone()) })
+            }
+            Condition::Unknown => Ok(PushedOut::default()),
             // It neither counts nor replaces any. But an earlier commit may have left some behind.
             Condition::Incomplete => {
                 let mut extra = description.clone();
                 extra.policy.keep = extra.policy.keep.saturating_add(1);
                 extra.checkpoint.replaces = 0;
                 let inspected = Box::pin(self.inspect_older(&extra, numbers, patience)).await?;
-                Ok(pushed_out_by(&extra, &inspected))
+                let numbers = pushed_out_by(&extra, &inspected);
+                let whole = inspected.iter().find(|it| matches!(it.condition, Condition::Whole(_)));
+                let Some(whole) = whole.filter(|_| !numbers.is_empty()) else {
+                    return Ok(PushedOut::default());
+                };
+                let found = self.checkpoints.get_unless_stuck(whole.number, patience).await;
+                let found = found.unwrap_or(Ok(None))?.and_then(|it| it.description.ok());
+                Ok(PushedOut { numbers, by: found.map(|it| it.checkpoint) })
             }
         }
     }

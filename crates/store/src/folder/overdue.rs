@@ -139,22 +139,20 @@ impl Change {
         // This job may be saving another file, so its setting cannot stand in for a lost description's.
         let options = FolderOptions { keep: None, ..options };
         let numbers = self.checkpoints.numbers().await?;
-        let mut overdue = self.expiring(&newest, numbers, options, FOLDER_SLOWEST_LOOK).await?;
+        let mut pushed_out =
+            self.pushed_out(&newest, numbers, options, FOLDER_SLOWEST_LOOK).await?;
+        let overdue = &mut pushed_out.numbers;
         // The others were copied in, and a save that may yet fail must not take them.
         overdue.retain(|number| newest.follows(*number));
-        if let Some(put_back) = self.last_put_back(&overdue, &newest).await? {
+        if let Some(put_back) = self.last_put_back(overdue, &newest).await? {
             overdue.retain(|number| *number > put_back);
         }
         if overdue.is_empty() || !self.is_in_order(&newest).await? {
             return Ok(Vec::new());
         }
-        // Its save may have left the others because it could not read it back, which nothing records.
-        let may_be_unread = own_keep.min(newest.policy.keep).get() == 1;
-        if may_be_unread && *read_back != Some(newest.checkpoint.attempt) {
-            Box::pin(self.folder.read_back_kept(&newest.checkpoint)).await?;
-            *read_back = Some(newest.checkpoint.attempt);
-        }
-        Ok(overdue)
+        // If its save kept one, it may have left the others because it could not read it back.
+        let keep = own_keep.min(newest.policy.keep);
+        self.confirm(pushed_out, keep, read_back, FOLDER_SLOWEST_LOOK).await
     }
 
     /// If the checkpoint just `committed` has fewer of its ancestors beside it than are kept, this

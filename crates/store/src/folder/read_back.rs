@@ -1,6 +1,7 @@
 //! Reading what a save has written and synced, from beneath the page cache.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_core::folder::{DESCRIPTION, Description};
@@ -37,12 +38,17 @@ impl Folder {
         reader.list(root).await.map(drop)
     }
 
-    /// Fails unless all of the `kept` checkpoint can be read, and is whole. That may be slow, but not stuck.
-    pub(super) async fn read_back_kept(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {
+    /// Fails unless all of the `kept` checkpoint can be read, and is whole. That may be slow, but not
+    /// silent for as long as `patience`.
+    pub(super) async fn read_back_kept(
+        &self,
+        kept: &KeptCheckpoint,
+        patience: Duration,
+    ) -> Result<(), SheafError> {
         let (folder, root) = (self.clone(), kept.root.clone());
         let read = async move { folder.read_back_committed(&root).await };
         let files = format!("{}/*", kept.root.dir);
-        let read = self.unless_stuck(files, timeouts::FOLDER_SLOWEST_LOOK, read).await;
+        let read = self.unless_stuck(files, patience, read).await;
         let why = format!("the files of checkpoint {} do not answer", kept.number);
         read.map_err(|Late| Status::Unavailable.because(why))?
     }
