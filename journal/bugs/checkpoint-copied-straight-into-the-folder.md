@@ -9,8 +9,8 @@
 **Fix.** crates/store/src/folder/misplaced.rs looks in the file's own directory too, and in the numbered directories there. A description with objects beside it gives `SHEAF_INVALID`.
 The same copies were passed over in silence if an older checkpoint was found, here or in `SHEAF_FROM`. So a read of the newest, and an open through MPI-IO, now also refuse a misplaced one with a higher number.
 
-A description does not name its file. Beside an older checkpoint, a copy outside `FILE.sheaf` therefore counts only if it has the same size, so that a backup of another file stops no restart.
-A later copy of a file that has grown is still passed over there. A name such as `70.bad` does not count either, since that is how people go back.
+A description does not name its file, so a copy outside `FILE.sheaf` [counts whatever its size](later-copy-of-another-size-is-passed-over.md).
+A name such as `70.bad` does not count, since that is how people go back.
 
 **Test.** `interfaces/checkpoint_copied_straight_into_the_folder_starts_the_model_cold`, `interfaces/misplaced_checkpoint_is_passed_over_for_an_older_one`.
 

@@ -44,13 +44,13 @@ impl Folder {
     ) -> Result<(), SheafError> {
         let own = self.checkpoints(file)?;
         if within_from(&found.root.dir).is_none() {
-            return own.refuse_misplaced_above(found.number, found.size).await;
+            return own.refuse_misplaced_above(found.number).await;
         }
         // Any checkpoint in the store would go before those in `SHEAF_FROM`.
         self.refuse_unimported_here(file, found).await?;
-        own.refuse_misplaced_above(Checkpoint(0), found.size).await?;
+        own.refuse_misplaced_above(Checkpoint(0)).await?;
         let elsewhere = self.checkpoints_to_start_from(file).await?;
-        elsewhere.refuse_misplaced_above(found.number, found.size).await
+        elsewhere.refuse_misplaced_above(found.number).await
     }
 
     /// Of `dir` and its directories with numbers above `newest`, those that have a checkpoint's files.
@@ -100,16 +100,12 @@ impl Checkpoints {
             }
         }
         let strays = self.strays_above(Checkpoint(0)).await?;
-        strays.first().map_or(Ok(()), |(copy, _)| Err(self.misplaced(copy)))
+        strays.first().map_or(Ok(()), |copy| Err(self.misplaced(copy)))
     }
 
-    /// Fails if a misplaced checkpoint is later than the `newest`, which has `size` bytes. One under a
-    /// name such as `70.bad` does not count, since that is how people go back.
-    async fn refuse_misplaced_above(
-        &self,
-        newest: Checkpoint,
-        size: u64,
-    ) -> Result<(), SheafError> {
+    /// Fails if a misplaced checkpoint is later than the `newest`. One under a name such
+    /// as `70.bad` does not count, since that is how people go back.
+    async fn refuse_misplaced_above(&self, newest: Checkpoint) -> Result<(), SheafError> {
         let Self { folder, dir, .. } = self;
         let names = folder.list(dir).await?;
         let mut within = Vec::from_iter(are_of_a_checkpoint(&names).then(|| dir.clone()));
@@ -121,22 +117,18 @@ impl Checkpoints {
                 return Err(self.misplaced(&copy));
             }
         }
-        // A description does not name its file, and a backup from elsewhere must not stop this restart.
+        // A description does not name its file, and its size shows nothing, since files grow.
         let strays = self.strays_above(newest).await?;
-        let own = strays.iter().find(|(_, found)| found.size == size);
-        own.map_or(Ok(()), |(copy, _)| Err(self.misplaced(copy)))
+        strays.first().map_or(Ok(()), |copy| Err(self.misplaced(copy)))
     }
 
     /// The checkpoints beside `FILE.sheaf` that are later than `newest`, and no backup of a file there.
-    async fn strays_above(
-        &self,
-        newest: Checkpoint,
-    ) -> Result<Vec<(String, KeptCheckpoint)>, SheafError> {
+    async fn strays_above(&self, newest: Checkpoint) -> Result<Vec<String>, SheafError> {
         let mut strays = Vec::new();
         for copy in self.folder.copies_in(parent_dir(&self.dir), newest).await? {
             let Some(found) = self.folder.checkpoint_at(&copy).await? else { continue };
             if found.number > newest && !self.is_of_a_neighbour(&found).await? {
-                strays.push((copy, found));
+                strays.push(copy);
             }
         }
         Ok(strays)
