@@ -45,6 +45,10 @@ impl Rights for OsFolder {
         self.change(dir, privacy::close_dir).await
     }
 
+    async fn close_to_onlookers(&self, dir: &str) -> io::Result<()> {
+        self.change(dir, privacy::close_to_onlookers).await
+    }
+
     async fn restrict_like(&self, path: &str, model: &str) -> io::Result<()> {
         let model = model.to_owned();
         let restrict = move |root: &Dir, path: &str| privacy::restrict_like(root, path, &model);

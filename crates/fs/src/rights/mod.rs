@@ -42,6 +42,8 @@ pub trait Rights: Send + Sync {
     async fn private_rights(&self, _path: &str) -> io::Result<Option<Vec<u8>>>;
     /// Closes the directory `dir` to all but its owner, if the file system can.
     async fn close_dir(&self, _dir: &str) -> io::Result<()>;
+    /// Closes the directory `dir` to those who may not write it, if the file system can.
+    async fn close_to_onlookers(&self, _dir: &str) -> io::Result<()>;
     /// As [`write_new`](crate::Data::write_new), for a file that is closed to other users, if the file system can.
     async fn write_closed(&self, path: &str, contents: Vec<u8>) -> io::Result<()>;
     /// Makes the file or the directory at `path` as private as the file `model`, whose bytes it is to hold.

@@ -27,6 +27,7 @@ const SET_GROUP: u32 = 0o2000;
 const READ_AND_WRITE: u32 = 0o600;
 const READ: u16 = 4;
 const ALL_MAY_READ: u32 = 0o044;
+const ALL_MAY_WRITE: u32 = 0o022;
 
 /// Gives `to` the group, access control list and mode of `from`, and the owner if this is root.
 /// Where that cannot be done in full, `to` lets in fewer people, and never others.
@@ -284,6 +285,17 @@ pub fn is_no_model(error: &io::Error) -> bool {
 pub fn close_dir(root: &Dir, dir: &str) -> io::Result<()> {
     match restrict_dir(&root.open_dir(dir)?, &Readers::Unknown) {
         // Some file systems have one mode for all directories, so no other is closed either.
+        Err(error) if is_refusal(&error) => Ok(()),
+        closed => closed,
+    }
+}
+
+/// Closes the directory `dir` to its group, and to others, unless they may write it.
+pub fn close_to_onlookers(root: &Dir, dir: &str) -> io::Result<()> {
+    let dir = root.open_dir(dir)?;
+    let mode = dir.metadata()?.mode() & !libc::S_IFMT;
+    let onlookers = [GROUP, OTHERS].into_iter().filter(|class| mode & class & ALL_MAY_WRITE == 0);
+    match set_mode(&dir, onlookers.fold(mode, |mode, class| mode & !class)) {
         Err(error) if is_refusal(&error) => Ok(()),
         closed => closed,
     }

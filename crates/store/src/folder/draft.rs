@@ -168,9 +168,12 @@ impl StoredDraft {
     }
 
     /// Closes it to whoever cannot read the flat `file`. It must have no objects yet.
+    ///
+    /// No `chmod` of that file can reach the draft. So it is also closed to all who could not free it.
     pub async fn close_like_flat(&self, file: &FileName) -> Result<(), SheafError> {
-        let closed = self.folder.files.restrict_like(&self.dir, file.as_str()).await;
-        closed.map_err(self.folder.cannot("close", &self.dir))
+        let Self { folder, dir, .. } = self;
+        folder.files.close_to_onlookers(dir).await.map_err(folder.cannot("close", dir))?;
+        folder.files.restrict_like(dir, file.as_str()).await.map_err(folder.cannot("close", dir))
     }
 
     /// What a checkpoint that is made from this `revision` of it says of itself.

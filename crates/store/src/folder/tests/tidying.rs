@@ -111,6 +111,7 @@ forward! {
     create_like(path: &str, model: &str) -> Arc<dyn OpenFile>;
     private_rights(path: &str) -> Option<Vec<u8>>;
     close_dir(dir: &str) -> ();
+    close_to_onlookers(dir: &str) -> ();
     write_closed(path: &str, contents: [Vec<u8>]) -> ();
     restrict_like(path: &str, model: &str) -> ();
     take_rights(path: &str, model: &str) -> TakenRights;

@@ -61,6 +61,11 @@ impl Rights for Client {
         self.create_with(path, Node { is_private, ..Node::default() }, contents, true).await
     }
 
+    /// Here a directory is open to all or to its owner, so nobody may read it without writing it.
+    async fn close_to_onlookers(&self, _: &str) -> io::Result<()> {
+        Ok(())
+    }
+
     async fn restrict_like(&self, path: &str, model: &str) -> io::Result<()> {
         let like = self.node_like(vec![model.to_owned()], InjectedBug::OpenFlatDraft).await?;
         self.restrict(path, like).await

@@ -1,0 +1,17 @@
+# A draft stays readable after its flat file is closed
+
+**Showed.** `chmod 600 DIR/sea` ran while a job had the file open through MPI-IO. Other users read what it wrote afterwards, in its draft.
+
+**Promise.** Rows 79 and 129.
+
+**Found by.** A reading of the code.
+
+**Cause.** A draft was [closed like `DIR/FILE`](draft-of-a-private-flat-file.md) only at the open.
+
+**Fix.** From the start, a flat file's draft is closed to whoever may not write its directory. Looking again at each sync lost: it leaves unsynced writes and a dead job's draft open.
+
+**Still open.** Those who may write the folder keep their access after the `chmod`, since they must be able to free a dead job's draft.
+
+**Test.** `interfaces/draft_stays_readable_after_its_flat_file_is_closed`.
+
+**Cost.** One change of mode for each draft of a flat file.
