@@ -8,4 +8,8 @@
 
 **Cause.** In a folder, only the first clean-up evicts dead jobs and expires what is overdue. `make_room` in `backend/folder/mod.rs` returns at its first error, and `Cleanup` in `space.rs` counts that run all the same.
 
-**Test.** `folder/passing_error_ends_the_search_for_room`.
+**Fix.** Each step of `make_room` runs whether or not the others fail. If a passing error ends the wait for dead jobs, the attempt's next clean-ups wait again, for up to one lease from the first.
+
+**Test.** In `folder/`: `passing_error_ends_the_search_for_room` and `passing_error_ends_the_wait_for_a_dead_job`.
+
+**Cost.** After such an error, a save into a folder that is really full can be refused up to 30 s later.

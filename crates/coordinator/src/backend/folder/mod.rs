@@ -62,6 +62,8 @@ struct State {
     read_elsewhere: BTreeMap<FileName, (Checkpoint, AttemptId)>,
     /// The same of the read that is under way. It counts only if it succeeds.
     reading_elsewhere: Option<(FileName, (Checkpoint, AttemptId))>,
+    /// The attempt whose wait for dead jobs an error has cut short, and until when it may wait again.
+    unfinished_eviction: Option<(AttemptId, Duration)>,
 }
 
 /// A save, from its opening to its outcome.
@@ -101,6 +103,30 @@ impl InFolder {
 
     fn why_unrecorded(&self, run: RunId) -> Option<SheafError> {
         self.state.lock().unrecorded.get(&run).cloned()
+    }
+
+    /// Frees the room of dead jobs, if `attempt` `may_wait` for that or a passing error has ended its last
+    /// wait. Says whether it has waited.
+    async fn evict_if_due(
+        &self,
+        context: &Context,
+        attempt: AttemptId,
+        may_wait: bool,
+    ) -> Result<bool, SheafError> {
+        let lease = timeouts::lease(timeouts::silence_without_job(&context.cluster));
+        let now = context.host.now();
+        let unfinished = self.state.lock().unfinished_eviction.take_if(|(id, _)| *id == attempt);
+        let until = match unfinished {
+            // An error that lasts must not put the refusal off for ever.
+            _ if may_wait => now + lease,
+            Some((_, until)) if now < until => until,
+            _ => return Ok(false),
+        };
+        let evicted = self.folder.evict_silent(attempt.run, lease).await;
+        if evicted.as_ref().is_err_and(|why| why.status == Status::Unavailable) {
+            self.state.lock().unfinished_eviction = Some((attempt, until));
+        }
+        evicted.map(|()| true)
     }
 
     /// Frees the space of the save that `id` was, if it has not been committed.
@@ -400,21 +426,20 @@ impl Backend for InFolder {
         revoked: &BTreeSet<Epoch>,
         may_wait: bool,
     ) -> Result<(), SheafError> {
-        if let Ok((_, save)) = self.begun(attempt) {
-            save.remove_revoked(revoked).await?;
-        }
-        self.folder.empty_all_trash().await?;
-        if may_wait {
-            let lease = timeouts::lease(timeouts::silence_without_job(&context.cluster));
-            self.folder.evict_silent(attempt.run, lease).await?;
-        }
+        // A step that fails must not keep the others from freeing what they can.
+        let mut freed = match self.begun(attempt) {
+            Ok((_, save)) => save.remove_revoked(revoked).await,
+            Err(_) => Ok(()),
+        };
+        freed = freed.and(self.folder.empty_all_trash().await);
+        let evicted = self.evict_if_due(context, attempt, may_wait).await;
         // This comes second, since a dead job may have had the turn. It needs a little room itself,
         // and the attempt's own writes may have taken that in an earlier round.
-        if may_wait || self.folder.is_expiry_unfinished() {
+        if evicted != Ok(false) || self.folder.is_expiry_unfinished() {
             self.folder.expire_overdue(context.cluster.folder.unwrap_or_default()).await;
-            self.folder.empty_all_trash().await?;
+            freed = freed.and(self.folder.empty_all_trash().await);
         }
-        Ok(())
+        evicted.and(freed)
     }
 
     async fn finish_expiries(&self) {
