@@ -21,12 +21,12 @@ use sheaf_local::CommandClient;
 use sheaf_local::options::LocationOption;
 use sheaf_net::Budget;
 
-use crate::array_list;
 use crate::export_target::refuse_stored_name;
 use crate::files::file_name;
 use crate::output::Output;
 use crate::replacement::Replacement;
 use crate::show::{self, Size};
+use crate::{array_list, export_signals};
 
 /// How often to start again with the newest checkpoint, if later saves make it expire meanwhile.
 const TRIES: u32 = 4;
@@ -78,6 +78,7 @@ impl fmt::Display for Copied<'_> {
 
 impl Args {
     pub fn run(mut self) -> Result<()> {
+        export_signals::watch()?;
         let client = self.location.connect()?;
         self.file = client.stored_name(&self.file)?;
         let wanted = self.checkpoint.filter(|number| *number != 0).map(Checkpoint);

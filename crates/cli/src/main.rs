@@ -6,6 +6,7 @@
 mod array_list;
 mod demo;
 mod export;
+mod export_signals;
 mod export_target;
 mod export_turn;
 mod files;

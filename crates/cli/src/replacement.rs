@@ -10,6 +10,7 @@ use nix::sys::stat::Mode;
 use sheaf_fs::pass_on_rights;
 use tempfile::NamedTempFile;
 
+use crate::export_signals;
 use crate::export_turn::{PREFIX, Turn};
 
 /// It is removed if it is dropped before it has been published.
@@ -75,10 +76,13 @@ impl Replacement {
     fn new(path: PathBuf, model: Option<&File>) -> Result<Self> {
         // Whoever opened it before a change of mode could read all that is written later.
         let mode = if model.is_some() { 0o600 } else { 0o666 };
-        let draft = tempfile::Builder::new()
-            .prefix(PREFIX)
-            .permissions(Permissions::from_mode(mode))
-            .tempfile_in(folder_of(&path)?)?;
+        let folder = folder_of(&path)?;
+        let draft = export_signals::make_draft(|| {
+            tempfile::Builder::new()
+                .prefix(PREFIX)
+                .permissions(Permissions::from_mode(mode))
+                .tempfile_in(folder)
+        })?;
         if let Some(model) = model {
             pass_on_rights(model, draft.as_file())?;
         }

@@ -82,3 +82,13 @@ impl Mapping {
         unsafe { self.0.unchecked_advise(UncheckedAdvice::DontNeed).ok() };
     }
 }
+
+/// Whether this process ignores `signal`, as it does under `nohup` or in the background of a script.
+pub fn is_ignored(signal: i32) -> bool {
+    // SAFETY: Zeros are a valid action, and without a new one the call only fills in the old.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(signal, std::ptr::null(), &raw mut action) == 0
+            && action.sa_sigaction == libc::SIG_IGN
+    }
+}
