@@ -121,6 +121,8 @@ pub struct Folder {
     bad_files: Arc<Mutex<BTreeSet<String>>>,
     /// Whether the last search for overdue checkpoints has met an error.
     is_expiry_unfinished: Arc<AtomicBool>,
+    /// Held while overdue checkpoints are looked for and removed.
+    overdue_search: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Folder {
@@ -144,6 +146,7 @@ impl Folder {
             failed_renewals: Arc::default(),
             bad_files: Arc::default(),
             is_expiry_unfinished: Arc::default(),
+            overdue_search: Arc::default(),
         })
     }
 

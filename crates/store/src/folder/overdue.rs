@@ -46,6 +46,8 @@ impl Folder {
                 Ok(folder.checkpoints(&file)?.newest_in_time().await.is_ok())
             };
             for_all(files.clone(), ask).await?;
+            // Many writes find the folder full at once, and each search may read a whole checkpoint.
+            let _alone = folder.overdue_search.lock().await;
             for file in files {
                 if let Err(why) = folder.expire_overdue_of(&file, options).await {
                     tracing::info!("old checkpoints of {file} are left to its next save: {why}");
