@@ -354,6 +354,20 @@ static int close_after_finalize(const struct file *file) {
     return file->final_class ?: MPI_ERR_UNSUPPORTED_OPERATION;
 }
 
+/* Without Sheaf the file would keep its values, so they stay in sight. Only a file that has been written
+ * in place gives them up, for its previous bytes. */
+static void leave_after_late_abort(struct file *file) {
+    if (file->path && !path_awaits_rename(file->path)) {
+        file->is_aborted = true;
+        return;
+    }
+    if (file->ranks.rank == 0)
+        fprintf(stderr, "sheaf: a new netCDF file is not committed, since the program has aborted it\n");
+    file->is_unfinished = true;
+    /* The close fails as the program has asked. */
+    PMPI_File_set_errhandler(file->handle, MPI_ERRORS_RETURN);
+}
+
 EXPORT(File_close, (MPI_File *handle)) {
     struct file *file = handle ? find_open_or_finalized(*handle) : NULL;
     if (!file) {
@@ -366,13 +380,17 @@ EXPORT(File_close, (MPI_File *handle)) {
     file->is_doubted = is_open(file) && hdf5_close == FINISHED && is_left_to_h5close(file);
     set_link(file->handle, &file->next);
     file->is_unfinished = hdf5_close != FINISHED;
+    enum abort by_pnetcdf = is_open(file) ? judge_pnetcdf_abort(file) : NO_ABORT;
+    enum abort by_netcdf = is_open(file) ? judge_netcdf_abort(file) : NO_ABORT;
+    file->is_aborted = by_pnetcdf == EARLY_ABORT || by_netcdf == EARLY_ABORT || is_refused;
+    bool is_late_abort = by_pnetcdf == LATE_ABORT || by_netcdf == LATE_ABORT;
+    if (is_late_abort) leave_after_late_abort(file);
+    bool is_meant_to_fail = hdf5_close == UNFINISHED_BY_HDF5 || (is_late_abort && file->is_unfinished);
     /* An ordinary path's draft stays in sight whenever its close fails. */
     if (file->is_unfinished && file->path) abandon(file);
-    if (!file->is_unfinished) abandon_if_incomplete(file);
+    if (!file->is_unfinished && !file->is_aborted) abandon_if_incomplete(file);
     forget_dropped_writes(file);
     pass_writes_on(file);
-    bool is_by_pnetcdf_abort = is_open(file) && is_aborted_by_pnetcdf(file);
-    file->is_aborted = (is_open(file) && is_aborted_by_netcdf(file)) || is_by_pnetcdf_abort || is_refused;
     /* PnetCDF closes each rank's own handle, and then the one that the ranks share. Only a rank that
      * is alone may decide by itself to leave the commit to that. */
     bool is_second_handle = !file->is_main_handle && file->ranks.size == 1;
@@ -386,12 +404,12 @@ EXPORT(File_close, (MPI_File *handle)) {
     /* That refusal was inferred, and the close may be the program's after all. */
     if (is_refused && file->may_replace_hdf5) class = MPI_ERR_IO;
     if (file->is_nameless) count_nameless_open(-1);
-    just_aborted = is_by_pnetcdf_abort ? file->tally : 0;
+    just_aborted = by_pnetcdf == EARLY_ABORT ? file->tally : 0;
     hints_of_aborted = file->given_hints;
     free(file);
     *handle = MPI_FILE_NULL;
-    /* The program never gets this result. After an error HDF5 1.10 would crash, and hide the exit status. */
-    return hdf5_close == UNFINISHED_BY_HDF5 ? MPI_SUCCESS : class;
+    /* After an error HDF5 1.10 would crash, and hide the exit status. */
+    return is_meant_to_fail ? MPI_SUCCESS : class;
 }
 
 static bool is_unannounced(const struct file *file) {

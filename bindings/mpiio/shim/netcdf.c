@@ -1,7 +1,7 @@
 /* The places in which netCDF uses the local file system for a netCDF-4 file.
  *
  * To abort such a file in its first define mode, netCDF closes it and then removes its name. The
- * first would commit it, and the second would take the previous save. Any other abort is only a close. */
+ * first would commit it, and the second would take the previous save. A later abort is only a close. */
 #include "shim.h"
 
 #include <errno.h>
@@ -18,11 +18,11 @@ static struct function netcdf_abort = {.name = "NC4_abort"};
 static _Thread_local uint64_t dropped;
 
 /* netCDF syncs whenever it leaves define mode, and writes no values before. */
-bool is_aborted_by_netcdf(const struct file *file) {
+enum abort judge_netcdf_abort(const struct file *file) {
     bool may_be_new = file->may_be_hdf5 && file->mode & MPI_MODE_CREATE;
-    bool is_aborted = may_be_new && !file->has_tried_to_sync && is_within(&netcdf_abort);
-    dropped = is_aborted ? file->tally : 0;
-    return is_aborted;
+    bool is_aborted = may_be_new && is_within(&netcdf_abort);
+    dropped = is_aborted && !file->has_tried_to_sync ? file->tally : 0;
+    return !is_aborted ? NO_ABORT : file->has_tried_to_sync ? LATE_ABORT : EARLY_ABORT;
 }
 
 int remove(const char *path) {

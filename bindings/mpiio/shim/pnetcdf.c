@@ -103,13 +103,13 @@ int ncmpi_sync(int id) {
 }
 
 /* After independent calls each rank has a second handle. All are to be committed at one stroke. */
-int ncmpi_close(int id) {
-    __typeof__(ncmpi_close) *close = in_pnetcdf(__func__, __builtin_return_address(0));
+static int close_by(const char *name, int id, void *caller, int *pending) {
+    int (*close)(int id) = in_pnetcdf(name, caller);
     if (!close) return NC_EFILE;
-    int (*count_requests)(int id, int *count) = in_pnetcdf("ncmpi_inq_nreqs", __builtin_return_address(0));
-    int (*cancel)(int id, int count, int *requests, int *statuses) = in_pnetcdf("ncmpi_cancel", __builtin_return_address(0));
-    int pending = 0, writes = 0;
-    if (count_requests && cancel && count_requests(id, &pending) == NC_NOERR && pending > 0) {
+    int (*count_requests)(int id, int *count) = in_pnetcdf("ncmpi_inq_nreqs", caller);
+    int (*cancel)(int id, int count, int *requests, int *statuses) = in_pnetcdf("ncmpi_cancel", caller);
+    int writes = 0;
+    if (count_requests && cancel && count_requests(id, pending) == NC_NOERR && *pending > 0) {
         /* The file lacks nothing if only reads are dropped. */
         cancel(id, NC_GET_REQ_ALL, NULL, NULL);
         is_pnetcdf_dropping_requests = count_requests(id, &writes) != NC_NOERR || writes > 0;
@@ -120,7 +120,28 @@ int ncmpi_close(int id) {
     pnetcdf_call = NO_CALL;
     /* Whether or not PnetCDF has freed any hints, the next deletion is the program's. */
     just_aborted = 0;
+    return status;
+}
+
+int ncmpi_close(int id) {
+    int pending = 0, status = close_by(__func__, id, __builtin_return_address(0), &pending);
     return status == NC_NOERR && pending > 0 ? NC_EPENDING : status;
+}
+
+static _Thread_local bool is_in_shared_abort;
+
+int ncmpi_abort(int id) {
+    is_in_shared_abort = true;
+    int status = close_by(__func__, id, __builtin_return_address(0), &(int){0});
+    is_in_shared_abort = false;
+    return status;
+}
+
+/* In a stripped program, the function's assertions have its name. */
+static bool is_in_pnetcdf_abort(void) {
+    static struct function aborting = {.name = "ncmpi_abort"};
+    if (pnetcdf_call == CLOSING) return is_in_shared_abort;
+    return is_within(&aborting) || (!aborting.in_program && is_within_nameless("ncmpio_abort", "ncmpio_abort"));
 }
 
 /* A static PnetCDF's close cannot be taken over. Its warning is the only sign that it drops a write. */
@@ -157,16 +178,18 @@ bool may_move_variables(const struct file *file) {
 _Thread_local uint64_t just_aborted;
 _Thread_local MPI_Info hints_of_aborted;
 
-/* To abort a new file PnetCDF closes it, and then deletes its name, which would take all earlier saves
- * too. However PnetCDF is linked, that close shows by the lack of a header. So does an ncmpi_close that
- * has refused the file's definitions. */
-bool is_aborted_by_pnetcdf(struct file *file) {
-    if (!file->is_created_by_pnetcdf) return false;
-    int is_blank = file->is_main_handle && !file->has_tried_to_write;
+/* To abort a new file in define mode PnetCDF closes it, and then deletes its name, which would take all
+ * earlier saves too. However PnetCDF is linked, that close shows by the lack of a header. So does an
+ * ncmpi_close that has refused the file's definitions. */
+enum abort judge_pnetcdf_abort(struct file *file) {
+    if (!file->is_created_by_pnetcdf) return NO_ABORT;
+    enum { HAS_HEADER, IS_ABORTING, COUNT };
+    int any[COUNT] = {[HAS_HEADER] = !file->is_main_handle || file->has_tried_to_write,
+                      [IS_ABORTING] = file->is_main_handle && is_in_pnetcdf_abort()};
     begin_collective(file);
-    PMPI_Allreduce(MPI_IN_PLACE, &is_blank, 1, MPI_INT, MPI_LAND, file->comm);
+    PMPI_Allreduce(MPI_IN_PLACE, any, COUNT, MPI_INT, MPI_LOR, file->comm);
     end_collective(file);
-    return is_blank;
+    return !any[HAS_HEADER] ? EARLY_ABORT : any[IS_ABORTING] ? LATE_ABORT : NO_ABORT;
 }
 
 /* A classic file starts with "CDF" and the number of its format. A netCDF-4 file has HDF5's

@@ -53,6 +53,8 @@ uint64_t path_draft(struct path_handle *handle);
 int path_version_being_read(struct path_handle *handle);
 /* Whether MPI has opened the file itself, for writing. */
 bool path_is_left_to_mpi(struct path_handle *handle);
+/* Whether the draft has yet to take the file's name. All ranks get the same answer. */
+bool path_awaits_rename(struct path_handle *handle);
 bool path_has_changed(struct path_handle *handle);
 /* Makes the close answer for the changes of a handle that has ended with HAND_OVER. */
 void path_take_over_changes(struct path_handle *handle);

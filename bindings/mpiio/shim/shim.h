@@ -448,8 +448,11 @@ void *find_next(struct next *next);
 
 /* netcdf.c */
 
-/* Before a close. Whether netCDF is giving up a netCDF-4 file that it has just created. */
-bool is_aborted_by_netcdf(const struct file *file);
+/* Whether a library is giving up a file that it has created. After an EARLY_ABORT, in the first define
+ * mode, it deletes the file. A LATE_ABORT is only a close to it. */
+enum abort { NO_ABORT, EARLY_ABORT, LATE_ABORT };
+/* Before a close, for a netCDF-4 file. */
+enum abort judge_netcdf_abort(const struct file *file);
 
 /* pnetcdf.c and local_files.c */
 
@@ -476,8 +479,8 @@ bool is_in_pnetcdf_open(void);
 /* The tally of the file that PnetCDF has just aborted on this thread, until it deletes it or frees its hints. */
 extern _Thread_local uint64_t just_aborted;
 extern _Thread_local MPI_Info hints_of_aborted;
-/* Collective, before a close. Whether PnetCDF is giving up a file that it has just created. */
-bool is_aborted_by_pnetcdf(struct file *file);
+/* Collective, before a close. */
+enum abort judge_pnetcdf_abort(struct file *file);
 /* The path of Sheaf's that this thread is having PnetCDF create, or null. */
 extern _Thread_local const char *being_created;
 /* If PnetCDF is about to create this path, leaves `clobber` to its open, and returns true. */

@@ -185,6 +185,11 @@ extern "C" fn path_is_left_to_mpi(handle: &Handle) -> bool {
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn path_awaits_rename(handle: &Handle) -> bool {
+    handle.lock().awaits_rename()
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn path_has_changed(handle: &Handle) -> bool {
     handle.lock().has_changed()
 }

@@ -225,6 +225,11 @@ impl Handle {
         self.guard.is_some()
     }
 
+    /// Whether the draft has yet to take the file's name. All ranks get the same answer.
+    pub fn awaits_rename(&self) -> bool {
+        self.guard.is_none() && self.agreed_stage.awaits_rename()
+    }
+
     /// Comes before a library's emptying of a draft that is in place.
     pub(crate) fn prepare_undo(&mut self) -> Result<()> {
         self.undo = Undo::prepare(&self.place, self.job, self.draft)?;
@@ -307,7 +312,7 @@ impl Handle {
 
     fn prepare(&mut self, comm: Option<Comm>, access: Access) -> Result<()> {
         if access == Access::Write {
-            // No abort can follow, and the new version may need the room.
+            // The new version may need the room.
             self.undo = None;
         }
         let changes = access != Access::Read;

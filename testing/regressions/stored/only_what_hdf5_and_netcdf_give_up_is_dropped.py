@@ -1,13 +1,14 @@
 #!/usr/bin/python3
 """Promises 47 and 48: a close that succeeds has committed, and one that a library makes to give up a new file leaves the previous one.
-Beside nc_abort in the first define mode, and an H5Fcreate that fails, are saves and deletions that look alike, and must take effect."""
+Beside nc_abort of a new file, and an H5Fcreate that fails, are saves and deletions that look alike, and must take effect."""
 from steps import *
 
 HDF5 = subprocess.check_output(["pkg-config", "--cflags", "--libs", "hdf5-openmpi"], text=True).split()
 program = compiled(HERE / "second_thoughts.c", *[f"-I{it}" for it in glob.glob("/usr/lib/*/netcdf/mpi/include")], "-lnetcdf_mpi", *HDF5,
                    cc="mpicc.openmpi")
-CASES = [("create abort", "missing"), ("refused", "missing"), ("create put1 abort", "1"), ("create abort", "1"), ("refused", "1"),
-         ("create enddef put2 redef abort", "2"), ("refused create put1 close", "1"), ("create abort create put2 handler close", "2"),
+CASES = [("create abort", "missing"), ("refused", "missing"), ("create put1 close", "1"), ("create abort", "1"), ("refused", "1"),
+         ("create put2 abort", "1"), ("create enddef put2 redef abort", "1"), ("open put2 redef abort", "2"), ("refused create put1 close", "1"),
+         ("create abort create put2 handler close", "2"),
          ("refused delete", "missing"), ("create put1 close create abort delete", "missing"), ("refused empty", "empty")]
 wrong = {}
 for prefix, cases in ("sheaf:", CASES), ("", CASES + [("create put1 close create abort remove", "missing")]):

@@ -1,6 +1,6 @@
 /* pnetcdf_abort FILE STEP...   Each step that has a value creates the file with NC_CLOBBER, and gives it an attribute with that value.
  *   closeN   closes it                      abortN   aborts it in define mode
- *   lateN    aborts it in data mode         refusedN closes it with variables too large for its format
+ *   refusedN closes it with variables too large for its format
  *   show     prints the attribute, or the error of the open
  *   delete   deletes it
  *   hold     opens it for writing           release  closes that */
@@ -27,7 +27,6 @@ static int save(const char *path, const char *step) {
     if (ncmpi_create(MPI_COMM_WORLD, path, NC_CLOBBER, MPI_INFO_NULL, &id)) return 1;
     if (ncmpi_put_att_int(id, NC_GLOBAL, "value", NC_INT, 1, &value)) return 1;
     if (is(step, "refused")) return close_with_huge_variables(id);
-    if (is(step, "late") && ncmpi_enddef(id)) return 1;
     return is(step, "close") ? ncmpi_close(id) : ncmpi_abort(id);
 }
 

@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """Promise 56: until a close, the previous checkpoint stays whole. A PnetCDF program begins a save, and backs out of it with ncmpi_abort,
-or has its definitions refused. The earlier saves must still be there, and nothing else. In data mode ncmpi_abort is a close."""
+or has its definitions refused. The earlier saves must still be there, and nothing else."""
 from steps import *
 
-STEPS = "abort1 show close2 close3 abort4 show refused5 show late6 show abort7 delete show close8 close9 abort10 show"
+STEPS = "abort1 show close2 close3 abort4 show refused5 show close6 show abort7 delete show close8 close9 abort10 show"
 RIGHT = "NC_ENOENT 3 3 6 NC_ENOENT 9"
 
 

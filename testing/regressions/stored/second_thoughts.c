@@ -1,5 +1,5 @@
 /* second_thoughts FILE STEP...   Takes these steps on a netCDF-4 file, and exits with status 1 if one goes wrong.
- *   create, enddef, redef, abort, close   netCDF's calls. The first also defines a variable
+ *   create, open, enddef, redef, abort, close   netCDF's calls. The first also defines a variable
  *   put1, put2   writes that value          show   prints it
  *   refused      an H5Fcreate that fails    empty  saves an empty file through MPI-IO itself
  *   delete       MPI_File_delete            remove the C library's
@@ -46,6 +46,7 @@ static int show(const char *path) {
 static int take(const char *step, const char *path) {
     if (IS("create"))
         return nc_create_par(path, NC_CLOBBER | NC_NETCDF4, MPI_COMM_WORLD, MPI_INFO_NULL, &id) || nc_def_var(id, "v", NC_INT, 0, NULL, &variable);
+    if (IS("open")) return nc_open_par(path, NC_WRITE, MPI_COMM_WORLD, MPI_INFO_NULL, &id) || nc_inq_varid(id, "v", &variable);
     if (IS("enddef")) return nc_enddef(id);
     if (IS("redef")) return nc_redef(id);
     if (IS("abort")) return nc_abort(id);
