@@ -4,8 +4,9 @@
 
 **Found by.** A tester of the fixes to MPI-IO.
 
-**Cause.** `PRINT` in `bindings/mpiio/shim/pnetcdf.c` calls `__vprintf_chk`, and so skips the next `printf`.
+**Cause.** The layer's `printf` called `__vprintf_chk`, and so skipped the next `printf`.
 
-**Fix.** None yet.
+**Fix.** On x86-64 and aarch64, `printf` and `__printf_chk` are a few instructions in `bindings/mpiio/shim/printf.c` that look at the format, and jump to the next function with every argument in place.
+Other processors keep the old way. The layer needs the format, since nothing else shows that a stripped static PnetCDF [drops a write](static-pnetcdf-committed-without-a-pending-write.md).
 
 **Test.** `paths/layer_hides_a_librarys_printf`.

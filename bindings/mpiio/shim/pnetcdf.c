@@ -3,7 +3,6 @@
 
 #include <errno.h>
 #include <fcntl.h>
-#include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -143,28 +142,6 @@ static bool is_in_pnetcdf_abort(void) {
     if (pnetcdf_call == CLOSING) return is_in_shared_abort;
     return is_within(&aborting) || (!aborting.in_program && is_within_nameless("ncmpio_abort", "ncmpio_abort"));
 }
-
-/* A static PnetCDF's close cannot be taken over. Its warning is the only sign that it drops a write. */
-static void look_for_dropped_writes(const char *format) {
-    static const char warning[] = "PnetCDF warning: %d nonblocking put requests still pending";
-    if (format && strncmp(format, warning, sizeof warning - 1) == 0) is_pnetcdf_dropping_requests = true;
-}
-
-int __vprintf_chk(int level, const char *format, va_list values);
-
-#define PRINT(function, parameters, call)                                                          \
-    int seen_##function parameters __asm__(#function);                                             \
-    int seen_##function parameters {                                                               \
-        look_for_dropped_writes(format);                                                           \
-        va_list values;                                                                            \
-        va_start(values, format);                                                                  \
-        int length = call;                                                                         \
-        va_end(values);                                                                            \
-        return length;                                                                             \
-    }
-
-PRINT(printf, (const char *format, ...), __vprintf_chk(0, format, values))
-PRINT(__printf_chk, (int level, const char *format, ...), __vprintf_chk(level, format, values))
 
 void forget_dropped_writes(const struct file *closed) {
     bool is_main_handle_next = closed && closed->is_for_independent_mode && !closed->is_main_handle;

@@ -22,10 +22,13 @@ MODEL = """
 #include <stdio.h>
 int main(int count, char **words) {
     MPI_Init(&count, &words);
-    printf("step %d", count);
+    printf("step %d %d %d %d %d %d %d %d %g %g %g %g %g %g %g %g %g %Lg",
+           count, 2, 3, 4, 5, 6, 7, 8, .1, .2, .3, .4, .5, .6, .7, .8, .9, 1.L);
     return MPI_Finalize();
 }
 """
+# It has more arguments of each kind than registers hold.
+LINE = "step 1 2 3 4 5 6 7 8 0.1 0.2 0.3 0.4 0.5 0.6 0.7 0.8 0.9 1"
 (SCRATCH / "log.c").write_text(LIBRARY)
 (SCRATCH / "model.c").write_text(MODEL)
 run("cc", "-shared", "-fPIC", SCRATCH / "log.c", "-o", SCRATCH / "log.so")
@@ -39,6 +42,6 @@ def logged(sheaf):
     return read_or_empty(where / "log")
 
 
-require(logged(sheaf=False) == "step 1", "the control has no log")
+require(logged(sheaf=False) == LINE, "the control has no log")
 found = logged(sheaf=True)
-verdict(found == "step 1", f"the library's log has {found!r}")
+verdict(found == LINE, f"the library's log has {found!r}")
