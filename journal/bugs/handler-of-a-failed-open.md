@@ -6,6 +6,6 @@
 
 **Cause.** `conclude_and_close` in `bindings/mpiio/shim/errors.c` calls the handler on the stand-in.
 
-**Fix.** None yet.
+**Fix.** An open and a deletion [call the handler last](handler-that-closes-the-file.md), with `MPI_FILE_NULL`. A handler that has no relay still gets the stand-in.
 
 **Test.** `stored/handler_of_a_failed_open_gets_a_file`.

@@ -6,6 +6,6 @@
 
 **Cause.** `sync_path` in `bindings/mpiio/shim/paths.c` does not defer the handler, and has a collective step after the call to MPI.
 
-**Fix.** None yet.
+**Fix.** The handler is [called last](handler-that-closes-the-file.md).
 
 **Test.** `paths/handler_that_throws_in_a_sync_hangs_the_job`.

@@ -175,9 +175,14 @@ static int fail_without_stand_in(MPI_Errhandler handler, int class) {
     return class;
 }
 
+_Thread_local MPI_File being_concluded;
+
 int conclude_and_close(MPI_File stand_in, int class) {
     if (stand_in != MPI_FILE_NULL) {
+        MPI_File outer = being_concluded;
+        being_concluded = stand_in;
         class = conclude(stand_in, class);
+        being_concluded = outer;
         NATIVE(File_close)(&stand_in);
         return class;
     }
@@ -202,30 +207,36 @@ int fail_with_handler(MPI_Errhandler handler, int class) {
 
 /* The program's first few handlers are called through relays. MPI_File_call_errhandler does not give
  * back the code that a handler has changed. And a handler may throw or jump, which must not happen
- * in the middle of the opening of a draft. */
+ * in the middle of one of this library's calls. */
 
-static _Thread_local bool is_deferring;
-static _Thread_local MPI_File_errhandler_function *deferred_handler;
-/* As MPI has given it, which for a handler in Fortran is no MPI_File. */
-static _Thread_local MPI_File deferred_file;
+static _Thread_local struct deferral deferral;
 
-void defer_handler(bool is_wanted) {
-    is_deferring = is_wanted;
-    if (is_wanted) deferred_handler = NULL;
+struct deferral defer_handler(void *frame) {
+    /* MPI and this library make calls within calls. But a handler without a relay may have jumped out of the last. */
+    struct deferral outer = deferral.frame > frame ? deferral : (struct deferral){0};
+    deferral = (struct deferral){.frame = frame};
+    return outer;
 }
 
-int call_deferred_handler(int code, bool has_file) {
-    MPI_File_errhandler_function *handler = deferred_handler;
-    deferred_handler = NULL;
+int end_deferral(struct deferral outer, int code, bool has_file) {
+    struct deferral ended = deferral;
     int changed = code;
-    MPI_File file = has_file ? deferred_file : MPI_FILE_NULL;
-    if (handler && code != MPI_SUCCESS) handler(&file, &changed);
+    if (ended.handler && code != MPI_SUCCESS) {
+        deferral = (struct deferral){0};
+        if (!has_file) ended.file = MPI_FILE_NULL;
+        ended.handler(&ended.file, &changed);
+    }
+    deferral = outer;
     return HANDLER_CHANGES_CODE ? changed : code;
 }
 
+int call_handler_now(int code) {
+    return end_deferral((struct deferral){.frame = deferral.frame}, code, true);
+}
+
 static void relay(int index, MPI_File *handle, int *code) {
-    if (is_deferring && handle) memcpy(&deferred_file, handle, sizeof deferred_file);
-    if (is_deferring) deferred_handler = handlers[index];
+    if (deferral.frame && handle) memcpy(&deferral.file, handle, sizeof deferral.file);
+    if (deferral.frame) deferral.handler = handlers[index];
     else handlers[index](handle, code);
     handled_code = *code;
 }

@@ -22,9 +22,9 @@ void note_write(struct file *file, const void *buffer, MPI_Count count, MPI_Data
 }
 
 int sync_file(struct file *file, void *caller) {
-    int class = file->core ? mpi_class(core_sync(file->core)) : sync_path(file);
     bool is_flush = !is_librarys_own_sync(file, caller);
     file->has_tried_to_sync = true;
+    int class = file->core ? mpi_class(core_sync(file->core)) : sync_path(file);
     if (class != MPI_SUCCESS) return class;
     file->is_synced_by_library = !is_flush;
     if (!is_flush || may_be_sync_at_shutdown(file)) return class;

@@ -269,7 +269,7 @@ static int open_in_session(MPI_Comm comm, const char *path, int mode, MPI_Info i
     return conclude_and_close(MPI_FILE_NULL, MPI_ERR_UNSUPPORTED_OPERATION);
 }
 
-EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI_File *handle)) {
+static int open_file(MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI_File *handle, void *caller) {
     if (sheaf_name(path) && !is_intracommunicator(comm)) return fail_without_file(MPI_ERR_COMM);
     if (!path || !is_intracommunicator(comm)) return NATIVE(File_open)(comm, path, mode, info, handle);
     if (has_only_a_session()) return open_in_session(comm, path, mode, info, handle);
@@ -284,7 +284,7 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
     struct file opened = {.handle = MPI_FILE_NULL, .mode = mode, .tally = tally_of(path)};
     opened.ranks = (struct comm){.rank = rank, .size = size};
     opened.is_opened_after_abort = is_aborting;
-    opened.opener = __builtin_return_address(0);
+    opened.opener = caller;
     opened.may_be_hdf5 = mode & MPI_MODE_RDWR && comm != MPI_COMM_WORLD && comm != MPI_COMM_SELF;
     opened.is_main_handle = is_pnetcdf_opening(info);
     find_main_handle(&opened, info);
@@ -309,6 +309,10 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
     if (opened.is_to_be_emptied && (code = PMPI_File_set_size(*handle, 0)) != MPI_SUCCESS)
         PMPI_File_close(handle);
     return code;
+}
+
+EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI_File *handle)) {
+    return WITH_HANDLER_LAST(false, open_file(comm, path, mode, info, handle, __builtin_return_address(0)));
 }
 
 /* The same on all the ranks of a file, and for all the handles on one draft. */
@@ -370,6 +374,10 @@ static void leave_after_late_abort(struct file *file) {
 
 EXPORT(File_close, (MPI_File *handle)) {
     struct file *file = handle ? find_open_or_finalized(*handle) : NULL;
+    if (!file && handle && being_concluded && *handle == being_concluded) {
+        *handle = MPI_FILE_NULL;
+        return MPI_SUCCESS;
+    }
     if (!file) {
         forget_dropped_writes(NULL);
         return NATIVE(File_close)(handle);
@@ -396,6 +404,8 @@ EXPORT(File_close, (MPI_File *handle)) {
     bool is_second_handle = !file->is_main_handle && file->ranks.size == 1;
     bool is_by_pnetcdf = pnetcdf_call == CLOSING || file->is_for_independent_mode;
     bool is_one_of_several = is_by_pnetcdf && is_second_handle && find_twin(file->tally, NULL, NULL);
+    /* MPI's own handle will have been freed when an error handler is called. */
+    if (file->path) *handle = MPI_FILE_NULL;
     /* An exit handler may come after MPI_Finalize, when any call to MPI would abort. */
     int class = file->core             ? close_stored(file, is_one_of_several)
                 : file->path           ? close_path(file, is_one_of_several)
@@ -443,7 +453,7 @@ void finalize_files(void) {
     core_finish();
 }
 
-EXPORT(File_delete, (const char *path, MPI_Info info)) {
+static int delete_file(const char *path, MPI_Info info) {
     /* The new file has been dropped, and what has its name is an earlier save. */
     bool ends_abort = just_aborted && path && just_aborted == tally_of(path);
     just_aborted = 0;
@@ -465,6 +475,10 @@ EXPORT(File_delete, (const char *path, MPI_Info info)) {
     int class = mpi_class(core_delete(route.name, job));
     if (!job) count_nameless_deletion(-1);
     return class == MPI_SUCCESS ? class : fail_without_file(class);
+}
+
+EXPORT(File_delete, (const char *path, MPI_Info info)) {
+    return WITH_HANDLER_LAST(false, delete_file(path, info));
 }
 
 /* Whether this rank must bring the open in step with the draft, at a barrier on a `comm` that is not the file's.

@@ -70,10 +70,8 @@ bool shim_open_native(struct native_open *it, const char *draft, bool is_protect
     it->is_missing = false;
     it->is_too_long = draft && is_too_long(it, draft);
     if (it->is_too_long) return false;
-    defer_handler(true);
     it->code = draft ? open_draft(it, draft, mode)
                      : NATIVE(File_open)(it->comm, it->path, mode, it->info, &it->handle);
-    defer_handler(false);
     return it->code == MPI_SUCCESS;
 }
 
@@ -122,7 +120,7 @@ static int open_same_version(struct file *file, MPI_Comm comm, const char *path,
         shim_open_native(&native, NULL, false);
     }
     file->handle = native.handle;
-    return call_deferred_handler(native.code, false);
+    return native.code;
 }
 
 int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
@@ -169,7 +167,7 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
     path = without_driver(path);
     if (!file->path && request.writes && native.code == MPI_SUCCESS && stat(path, &found) == 0)
         file->watch = (struct watch){.device = found.st_dev, .inode = found.st_ino};
-    return call_deferred_handler(native.code, false);
+    return native.code;
 }
 
 int before_access(struct file *file, bool together, const struct edit *edit) {
@@ -203,7 +201,9 @@ bool tells_of_failure(int code) {
 int after_change(struct file *file, int code) {
     being_changed = NULL;
     bool has_failed = tells_of_failure(code) || file->watch.has_failed;
+    int number = errno;
     path_after(file->path, code != MPI_SUCCESS, has_failed);
+    errno = number;
     return code;
 }
 
@@ -222,10 +222,22 @@ int after_start(struct file *file, int code, MPI_Count count, MPI_Datatype type,
     return code;
 }
 
+/* Comes between a collective call of MPI's and a collective step. If MPI has refused this rank's call, the
+ * others may still be in theirs, and only the handler can end the job. Says whether that has closed the file. */
+static bool is_closed_for_refusal(struct file *file, int *code) {
+    if (*code == MPI_SUCCESS || tells_of_failure(*code) || file->watch.has_failed) return false;
+    MPI_File handle = file->handle;
+    int changed = call_handler_now(*code);
+    if (find_file(handle) != file) return true;
+    *code = changed;
+    return false;
+}
+
 int resize_path(struct file *file, MPI_Offset size) {
     /* The handle keeps the earlier failures, so the watch shows only those of this call. */
     path_after(file->path, false, atomic_exchange(&file->watch.has_failed, false));
     int code = ACCESS_PATH(set_size, (file->handle, size), true, true, EDIT(RESIZE, size));
+    if (is_closed_for_refusal(file, &code)) return code;
     bool is_made = code == MPI_SUCCESS && !file->watch.has_failed;
     bool writes = !(file->mode & MPI_MODE_RDONLY);
     begin_collective(file);
@@ -239,6 +251,7 @@ int sync_path(struct file *file) {
     int code = after_change(file, NATIVE(File_sync)(file->handle));
     /* If MPI has refused, this rank's writes may still be under way. */
     bool must_sync = code == MPI_SUCCESS && !(file->mode & MPI_MODE_RDONLY);
+    if (is_closed_for_refusal(file, &code)) return code;
     int synced = must_sync ? path_sync(file->path) : 0;
     /* A rank whose own sync has failed takes part too, since the others wait for it. */
     begin_collective(file);

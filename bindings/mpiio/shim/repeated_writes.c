@@ -38,8 +38,6 @@ int before_write(struct file *file, struct own_write *call, const struct edit *e
     /* MPI may carry on an earlier nonblocking write in this call, and a failure may be that one's. */
     is_in_own_write = file->watch.running == 0;
     has_write_failed = false;
-    /* A handler that throws or jumps would leave the other ranks in after_write. */
-    defer_handler(true);
     return MPI_SUCCESS;
 }
 
@@ -55,7 +53,6 @@ static bool find_span(const struct file *file, const struct own_write *call, str
 
 int after_write(struct file *file, const struct own_write *call, int code) {
     bool has_failed = has_write_failed || tells_of_failure(code);
-    defer_handler(false);
     is_in_own_write = false;
     being_changed = NULL;
     if (file->watch.has_failed) path_after(file->path, false, true);
@@ -72,5 +69,5 @@ int after_write(struct file *file, const struct own_write *call, int code) {
     if (call->together) end_collective(file);
     file->watch.untold -= has_write_failed;
     has_write_failed = false;
-    return call_deferred_handler(code, true);
+    return code;
 }

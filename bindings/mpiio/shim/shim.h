@@ -178,6 +178,7 @@ int close_path(struct file *file, bool is_one_of_several);
 void remove_replaced_at_exit(void);
 int finalize_stored(struct file *file);
 int finalize_path(struct file *file);
+/* The file may have been closed if these fail. */
 int resize_path(struct file *file, MPI_Offset size);
 int sync_path(struct file *file);
 int delete_path(const char *path, MPI_Info info);
@@ -312,13 +313,30 @@ void print_summary(void);
 MPI_File open_stand_in(void);
 /* The stand-in may be null only if `class` is an error. */
 int conclude_and_close(MPI_File stand_in, int class);
+/* The stand-in whose handler that has called on this thread. The handler may try to close it too. */
+extern _Thread_local MPI_File being_concluded;
 /* For an error that has no open file: calls the default handler for files, or the given one. */
 int fail_without_file(int class);
 int fail_with_handler(MPI_Errhandler handler, int class);
-/* While this is wanted, a handler of the program's that MPI calls on this thread is only noted. The
- * second function calls it, if `code` is an error, and gives the code that the program is to get. */
-void defer_handler(bool is_wanted);
-int call_deferred_handler(int code, bool has_file);
+/* A handler of the program's may throw, jump or close the file. So one that MPI calls during `call` is only
+ * noted. It is called last, if that gives an error. Unless it `has_file`, it gets MPI_FILE_NULL. */
+#define WITH_HANDLER_LAST(has_file, call)                                                         \
+    ({                                                                                            \
+        struct deferral outer = defer_handler(__builtin_frame_address(0));                        \
+        int result_of_call = call;                                                                \
+        end_deferral(outer, result_of_call, has_file);                                            \
+    })
+struct deferral {
+    /* Of the call that defers, or null. */
+    void *frame;
+    MPI_File_errhandler_function *handler;
+    /* As MPI has given it, which for a handler in Fortran is no MPI_File. */
+    MPI_File file;
+};
+struct deferral defer_handler(void *frame);
+int end_deferral(struct deferral outer, int code, bool has_file);
+/* Calls the handler that has been noted so far, and gives the code that the program is to get. */
+int call_handler_now(int code);
 /* Before this rank ends the job. Gives another the time to print the reason for their last error,
  * and the launcher the time to read what this one has printed. */
 void await_reason(void);
@@ -425,7 +443,7 @@ void route_around_subfiling(const char *path, struct route *route);
 bool is_in_netcdf_open(void);
 /* Whether the call may have come through a netCDF that has no symbols. */
 bool is_from_nameless_netcdf(void *caller);
-/* Whether the sync that this thread has just made is one for which the program has not asked. */
+/* Whether the sync that this thread is making is one for which the program has not asked. */
 bool is_librarys_own_sync(struct file *file, void *caller);
 
 /* flushes.c */
@@ -527,7 +545,7 @@ enum clobber take_deferred_clobber(const char *path);
     EXPORT(File_##name, parameters) {                                                             \
         struct file *file = find_file(handle);                                                    \
         if (!file) return NATIVE(File_##name) arguments;                                          \
-        return file->core ? conclude(handle, action) : on_path;                                   \
+        return WITH_HANDLER_LAST(true, file->core ? conclude(handle, action) : on_path);          \
     }
 
 /* For a function that touches no bytes of the file. */

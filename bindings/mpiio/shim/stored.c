@@ -110,9 +110,8 @@ int close_stored(struct file *file, bool is_one_of_several) {
                   : file->is_unfinished ? core_close_unfinished(file->core)
                   : file->is_doubted    ? core_close_in_doubt(file->core, &has_committed)
                                         : core_close(file->core, is_one_of_several, &has_committed);
-    int class = conclude_and_close(file->handle, mpi_class(outcome));
     free_handles(file, has_committed);
-    return class;
+    return conclude_and_close(file->handle, mpi_class(outcome));
 }
 
 /* Waits until the job's other opens of the file are closed, or have reached MPI_Finalize too. There

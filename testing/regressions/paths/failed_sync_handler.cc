@@ -31,6 +31,11 @@ int main(int count, char **words) {
     }
     MPI_Allreduce(MPI_IN_PLACE, &has_failed, 1, MPI_INT, MPI_LOR, MPI_COMM_WORLD);
     std::printf("%d save %s\n", rank, has_failed ? "failed" : "ok");
-    if (file != MPI_FILE_NULL) MPI_File_close(&file);
+    try {
+        if (file != MPI_FILE_NULL) MPI_File_close(&file);
+    } catch (int) {
+        // Sheaf commits no file whose sync has failed.
+        if (!has_failed) throw;
+    }
     return MPI_Finalize();
 }
