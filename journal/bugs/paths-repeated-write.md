@@ -19,7 +19,10 @@ Until nothing is owed, a note keeps every handle from committing.
 **The shared pointer and split writes** made every later failure final too. But MPI carries a shared write on only as it does any independent one, or in an ordered write or the close,
 whose failures stay final. A split write now counts only until its end (`close_fails_after_a_repeated_write_beside_a_shared_one`).
 
+**A nonblocking collective write** did so too. It now counts only until the wait or test that ends its request, and for good if that is freed (`close_fails_after_a_repeated_write_beside_a_nonblocking_collective`).
+That script used to fail the nonblocking write itself, which nothing repeated, so its close was right to fail. It now checks which write has failed.
+While one is under way, each wait and test looks through a list of them. Not measured.
+
 **Still open.** MPI may carry on another write within the call that fails, and the layer cannot tell whose bytes were lost. So the close fails as before, and leaves the previous file, if a nonblocking write
-was under way, or the handle has made a nonblocking collective one (`close_fails_after_a_repeated_write_beside_a_nonblocking_collective`).
-For the last, the layer would have to follow each such request through every wait of the program's. That was not tried, since it burdens the saves that go well.
+was under way.
 So it does if a view with gaps was set anew or was written at the pointer, or if another rank or handle repeats the write.

@@ -29,8 +29,10 @@ static pthread_rwlock_t watches_lock = PTHREAD_RWLOCK_INITIALIZER;
 static _Atomic bool reads_back;
 
 void start_watch(struct watch *watch) {
+    static uint64_t started;
     if (watch->reader) reads_back = true;
     pthread_rwlock_wrlock(&watches_lock);
+    watch->number = ++started;
     watch->next = watches;
     watches = watch;
     pthread_rwlock_unlock(&watches_lock);
@@ -41,6 +43,13 @@ void end_watch(struct watch *watch) {
     if (watches == watch) watches = watch->next;
     for (struct watch *it = watches; it; it = it->next)
         if (it->next == watch) it->next = watch->next;
+    pthread_rwlock_unlock(&watches_lock);
+}
+
+void end_collective_write(uint64_t number) {
+    pthread_rwlock_rdlock(&watches_lock);
+    for (struct watch *it = watches; it; it = it->next)
+        if (it->number == number) it->collective_writes--;
     pthread_rwlock_unlock(&watches_lock);
 }
 
@@ -78,7 +87,7 @@ static _Thread_local bool is_of_this_call, may_be_of_another;
 
 static void find_owner(struct watch *watch, int descriptor __attribute__((unused))) {
     is_of_this_call |= is_in_own_write && watch == being_changed;
-    may_be_of_another |= watch->may_write_later || watch->is_in_split_write;
+    may_be_of_another |= watch->collective_writes > 0 || watch->is_in_split_write;
     if (watch->has_begun_nonblocking) may_be_of_another |= watch != being_changed || watch->running > 0;
 }
 

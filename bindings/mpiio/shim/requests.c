@@ -5,7 +5,8 @@
  * complete the requests of calls that have ended. While the program has no such request, they only
  * pass the call on.
  *
- * They also give the error of such a call on an ordinary path that this rank has had to refuse. */
+ * They also give the error of such a call on an ordinary path that this rank has had to refuse,
+ * and see the end of any other such write. */
 #include "shim.h"
 
 #include <pthread.h>
@@ -110,6 +111,7 @@ void complete_requests(void) {
 
 /* Whether any of these belongs to a call that has yet to end. */
 static bool is_running(int count, const MPI_Request *handles) {
+    if (!requests) return false;
     bool found = false;
     complete_requests();
     pthread_mutex_lock(&lock);
@@ -124,6 +126,8 @@ static bool is_running(int count, const MPI_Request *handles) {
 struct refusal {
     MPI_Request handle;
     struct call_error error;
+    /* Not zero if this is no refusal, but a write that the watch with this number counts. */
+    uint64_t watch;
     /* The place of the handle among those of the call that has claimed it. */
     int index;
     struct refusal *next;
@@ -142,6 +146,14 @@ void refuse_request(MPI_File file, MPI_Request handle, int class) {
     struct refusal *refusal = allocate(sizeof *refusal);
     *refusal = (struct refusal){.handle = handle, .error = {file, class}};
     list_refusal(refusal);
+}
+
+void follow_collective_write(const struct watch *watch, MPI_Request handle) {
+    /* A write that is not followed counts for good. */
+    struct refusal *followed = watch->number && handle != MPI_REQUEST_NULL ? calloc(1, sizeof *followed) : NULL;
+    if (!followed) return;
+    *followed = (struct refusal){.handle = handle, .error.class = MPI_SUCCESS, .watch = watch->number};
+    list_refusal(followed);
 }
 
 /* Takes the refusals of these requests off the list, before a call that may free them. MPI could
@@ -186,8 +198,11 @@ static void settle_refusals(struct refusal *claimed, const MPI_Request *handles,
             list_refusal(it);
             continue;
         }
-        call_error = it->error;
-        mark_as_failed(statuses, it->index, it->error.class);
+        if (it->error.class != MPI_SUCCESS) {
+            call_error = it->error;
+            mark_as_failed(statuses, it->index, it->error.class);
+        }
+        if (it->watch) end_collective_write(it->watch);
         free(it);
     }
 }
@@ -218,7 +233,7 @@ enum { POLL_MICROSECONDS = 50 };
 #define TEST(function, parameters, arguments, count, statuses)                                     \
     int function parameters {                                                                      \
         if (!requests && !refusals) return NEXT(function) arguments;                               \
-        complete_requests();                                                                       \
+        if (requests) complete_requests();                                                         \
         struct refusal *claimed = claim_refusals(count, handles);                                  \
         int code = NEXT(function) arguments;                                                       \
         settle_refusals(claimed, handles, statuses);                                               \
@@ -242,7 +257,7 @@ enum { POLL_MICROSECONDS = 50 };
 #define GET_STATUS(function, unused)                                                               \
     int function(MPI_Request handle, int *done, MPI_Status *status) {                              \
         if (!requests && !refusals) return NEXT(function)(handle, done, status);                   \
-        complete_requests();                                                                       \
+        if (requests) complete_requests();                                                         \
         struct refusal *claimed = claim_refusals(1, &handle);                                      \
         int code = NEXT(function)(handle, done, status);                                           \
         if (claimed && code == MPI_SUCCESS && *done) call_error = claimed->error;                  \
@@ -250,10 +265,11 @@ enum { POLL_MICROSECONDS = 50 };
         return outcome(code, ONE_STATUS);                                                          \
     }
 
-/* No wait follows, so this is the last chance to tell of a refusal. */
+/* No wait follows, so this is the last chance to tell of a refusal. A write may go on. */
 #define FREE(function, unused)                                                                     \
     int function(MPI_Request *handle) {                                                            \
         struct refusal *claimed = claim_refusals(1, handle);                                       \
+        for (struct refusal *it = claimed; it; it = it->next) it->watch = 0;                       \
         int code = NEXT(function)(handle);                                                         \
         settle_refusals(claimed, handle, ONE_STATUS);                                              \
         return claimed ? outcome(code, ONE_STATUS) : code;                                         \

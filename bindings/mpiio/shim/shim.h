@@ -26,11 +26,13 @@ struct watch {
     int reader;
     /* MPI's descriptor, once that has had a nonblocking write, and how many of those have not ended. */
     _Atomic int descriptor, running;
-    /* Whether a nonblocking collective write has been begun. Nothing shows its end. */
-    _Atomic bool may_write_later;
+    /* No other watch of this process has had this number. */
+    uint64_t number;
+    /* How many nonblocking collective writes have been begun, and not been ended by a wait or a test. */
+    _Atomic int collective_writes;
     /* Whether a split collective write has yet to be ended. */
     _Atomic bool is_in_split_write;
-    /* Whether an independent nonblocking write has been begun. `running` shows the end of those. */
+    /* Whether a nonblocking write has been begun. `running` shows the end of the independent ones. */
     _Atomic bool has_begun_nonblocking;
     /* How many blocking writes have failed, and have yet to tell the handle. */
     _Atomic int untold;
@@ -230,6 +232,8 @@ extern _Thread_local bool is_in_read;
 extern _Thread_local bool may_be_copying;
 void start_watch(struct watch *watch);
 void end_watch(struct watch *watch);
+/* Counts the end of a nonblocking collective write, if the watch with this number still exists. */
+void end_collective_write(uint64_t number);
 /* After a call that has failed with errno, pauses and says whether to make it again. */
 bool is_worth_repeating(int descriptor, int *pauses);
 
@@ -351,6 +355,8 @@ void report(uint64_t moved, MPI_Status *status);
 int start_request(struct file *file, const struct call *call, MPI_Request *request);
 /* Has the wait or test that ends this request of MPI's give `class`. */
 void refuse_request(MPI_File file, MPI_Request request, int class);
+/* Has the wait or test that ends this request of MPI's call end_collective_write. */
+void follow_collective_write(const struct watch *watch, MPI_Request request);
 /* Completes the requests of the calls that have ended. */
 void complete_requests(void);
 /* The numbers in a predefined type. */

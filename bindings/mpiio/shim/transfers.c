@@ -85,13 +85,17 @@ static int end_split(struct file *file, MPI_Status *status) {
 
 /* MPI may carry such a write on in a later call, whose failure may then be this one's. */
 static void note_nonblocking_write(struct file *file, bool together) {
-    if (together) file->watch.may_write_later = true;
-    else file->watch.has_begun_nonblocking = true;
+    file->watch.collective_writes += together;
+    file->watch.has_begun_nonblocking = true;
 }
 
 /* What follows an independent write to an ordinary path that has given `code`. */
 #define AFTER_blocking(code) code
 #define AFTER_nonblocking(code) after_start(file, code, count, type, result)
+
+/* What follows a collective one that MPI has accepted. */
+#define FOLLOW_blocking (void)0
+#define FOLLOW_nonblocking follow_collective_write(&file->watch, *result)
 
 /* Follows the start of an empty call, which has given `code`. The program gets its request, and learns
  * of the refusal when it waits. A wait here would hang a rank that needs a message before it starts. */
@@ -121,6 +125,7 @@ static int refuse_later(MPI_File handle, int code, const MPI_Request *request, i
                    : is_own ? after_write(file, &call, NATIVE(File_##name) arguments)              \
                    : writes ? after_change(file, NATIVE(File_##name) arguments)                    \
                             : after_read(NATIVE(File_##name) arguments);                           \
+        if (writes && together && !refusal && code == MPI_SUCCESS) FOLLOW_##form;                  \
         writes && !together ? AFTER_##form(code) : code;                                           \
     }))
 
