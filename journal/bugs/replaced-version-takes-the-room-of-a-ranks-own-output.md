@@ -12,5 +12,7 @@ fprintf, and sees no other stream call or page fault.
 
 **Still open.** A store to a mapping still dies of `SIGBUS`. A wrapper of `mmap` was tried, and did not help under MPICH, whose UCX takes that function over.
 The library may install no signal handler, and to free the room at `ftruncate` would be a guess.
+So would to free it at `mmap`, were that seen through UCX's events: a program may map a sparse file and touch one page. Only the page fault shows the need. The kernel tells of that by the signal alone,
+since `userfaultfd` covers no file on a disk. What is left is to move the version to another disk, which a node may not have.
 
 **Test.** `paths/replaced_version_takes_the_room_of_a_ranks_own_output`.
