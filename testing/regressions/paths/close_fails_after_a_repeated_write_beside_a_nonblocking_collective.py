@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Promises 12 and 13. A write fails on a handle that has made a nonblocking collective one, and has waited for that. The program repeats
-it, which succeeds, and so must its close. That must still fail if the write is not repeated, or if the nonblocking one itself has failed."""
+it, which succeeds, and so must its close. That must still fail if the write is not repeated, or is the nonblocking one."""
 
 from rig import HERE, Mpi, folder, require, runs, shim, verdict
 
