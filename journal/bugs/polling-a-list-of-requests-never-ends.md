@@ -6,8 +6,8 @@
 
 **Found by.** A tester of the clients.
 
-**Cause.** Only the waits and tests that `shim/requests.c` takes over complete such a request, and it lacks these three of MPI 4.1.
+**Cause.** Only the waits and tests that `shim/requests.c` takes over complete such a request, and it lacked these three of MPI 4.1.
 
-**Fix.** None yet.
+**Fix.** It takes them over too. The layer for MPICH has them whichever version it was built for, and where MPI lacks them it polls each request by itself. An inactive persistent request then counts as ended.
 
 **Test.** `stored/polling_a_list_of_requests_never_ends`.

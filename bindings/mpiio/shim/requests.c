@@ -297,3 +297,61 @@ BOTH_NAMES(WAIT, Waitsome, (int n, MPI_Request handles[], int *ended, int at[], 
            (n, handles, ended, at, statuses), n,
            ({ int tested = NATIVE(Testsome)(n, handles, ended, at, statuses); done = *ended; tested; }),
            SOME_STATUSES)
+
+/* The polls of MPI 4.1, which leave a refusal to the wait that must follow. A later MPICH can take the place
+ * of the one that this library was built for, so they exist even where MPI lacks them. A program that looks
+ * for them at run time then finds them, and so they must work there too. */
+#if defined MPICH || MPI_VERSION * 10 + MPI_SUBVERSION >= 41
+
+static int poll_all(int n, const MPI_Request handles[], int *done, MPI_Status statuses[]) {
+    int code = MPI_SUCCESS;
+    *done = true;
+    for (int i = 0; i < n && *done && code == MPI_SUCCESS; i++)
+        code = PMPI_Request_get_status(handles[i], done, statuses == MPI_STATUSES_IGNORE ? MPI_STATUS_IGNORE : &statuses[i]);
+    return code;
+}
+
+static int poll_any(int n, const MPI_Request handles[], int *index, int *done, MPI_Status *status) {
+    *index = MPI_UNDEFINED;
+    int code = PMPI_Request_get_status(MPI_REQUEST_NULL, done, status);
+    for (int i = 0; i < n && *index == MPI_UNDEFINED && code == MPI_SUCCESS; i++) {
+        if (handles[i] == MPI_REQUEST_NULL) continue;
+        code = PMPI_Request_get_status(handles[i], done, status);
+        if (*done) *index = i;
+    }
+    return code;
+}
+
+static int poll_some(int n, const MPI_Request handles[], int *ended, int at[], MPI_Status statuses[]) {
+    int code = MPI_SUCCESS, count = 0;
+    *ended = MPI_UNDEFINED;
+    for (int i = 0; i < n && code == MPI_SUCCESS; i++) {
+        if (handles[i] == MPI_REQUEST_NULL) continue;
+        int done = false;
+        code = PMPI_Request_get_status(handles[i], &done, statuses == MPI_STATUSES_IGNORE ? MPI_STATUS_IGNORE : &statuses[count]);
+        if (done) at[count++] = i;
+        *ended = count;
+    }
+    return code;
+}
+
+/* Versions of mpi.h differ in how they declare these, if at all. */
+#define POLL(function, parameters, arguments, own, statuses)                                       \
+    int polled_##function parameters __asm__(#function);                                           \
+    int polled_##function parameters {                                                             \
+        static struct next next __attribute__((section("sheaf_next"))) = {.name = #function};      \
+        __typeof__(own) *native = next.address;                                                    \
+        if (!native) return own arguments;                                                         \
+        if (!requests) return native arguments;                                                    \
+        complete_requests();                                                                       \
+        return outcome(native arguments, statuses);                                                \
+    }
+
+BOTH_NAMES(POLL, Request_get_status_all, (int n, const MPI_Request handles[], int *done, MPI_Status statuses[]),
+           (n, handles, done, statuses), poll_all, ALL_STATUSES)
+BOTH_NAMES(POLL, Request_get_status_any, (int n, const MPI_Request handles[], int *index, int *done, MPI_Status *status),
+           (n, handles, index, done, status), poll_any, ONE_STATUS)
+BOTH_NAMES(POLL, Request_get_status_some, (int n, const MPI_Request handles[], int *ended, int at[], MPI_Status statuses[]),
+           (n, handles, ended, at, statuses), poll_some, SOME_STATUSES)
+
+#endif
