@@ -269,7 +269,7 @@ static int open_in_session(MPI_Comm comm, const char *path, int mode, MPI_Info i
     return conclude_and_close(MPI_FILE_NULL, MPI_ERR_UNSUPPORTED_OPERATION);
 }
 
-EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI_File *handle)) {
+static int open_file(MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI_File *handle, void *caller) {
     if (sheaf_name(path) && !is_intracommunicator(comm)) return fail_without_file(MPI_ERR_COMM);
     if (!path || !is_intracommunicator(comm)) return NATIVE(File_open)(comm, path, mode, info, handle);
     if (has_only_a_session()) return open_in_session(comm, path, mode, info, handle);
@@ -284,7 +284,7 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
     struct file opened = {.handle = MPI_FILE_NULL, .mode = mode, .tally = tally_of(path)};
     opened.ranks = (struct comm){.rank = rank, .size = size};
     opened.is_opened_after_abort = is_aborting;
-    opened.opener = __builtin_return_address(0);
+    opened.opener = caller;
     opened.may_be_hdf5 = mode & MPI_MODE_RDWR && comm != MPI_COMM_WORLD && comm != MPI_COMM_SELF;
     opened.is_main_handle = is_pnetcdf_opening(info);
     find_main_handle(&opened, info);
@@ -309,6 +309,10 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
     if (opened.is_to_be_emptied && (code = PMPI_File_set_size(*handle, 0)) != MPI_SUCCESS)
         PMPI_File_close(handle);
     return code;
+}
+
+EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI_File *handle)) {
+    return WITH_HANDLER_LAST(false, open_file(comm, path, mode, info, handle, __builtin_return_address(0)));
 }
 
 /* The same on all the ranks of a file, and for all the handles on one draft. */
@@ -354,8 +358,26 @@ static int close_after_finalize(const struct file *file) {
     return file->final_class ?: MPI_ERR_UNSUPPORTED_OPERATION;
 }
 
+/* Without Sheaf the file would keep its values, so they stay in sight. Only a file that has been written
+ * in place gives them up, for its previous bytes. */
+static void leave_after_late_abort(struct file *file) {
+    if (file->path && !path_awaits_rename(file->path)) {
+        file->is_aborted = true;
+        return;
+    }
+    if (file->ranks.rank == 0)
+        fprintf(stderr, "sheaf: a new netCDF file is not committed, since the program has aborted it\n");
+    file->is_unfinished = true;
+    /* The close fails as the program has asked. */
+    PMPI_File_set_errhandler(file->handle, MPI_ERRORS_RETURN);
+}
+
 EXPORT(File_close, (MPI_File *handle)) {
     struct file *file = handle ? find_open_or_finalized(*handle) : NULL;
+    if (!file && handle && being_concluded && *handle == being_concluded) {
+        *handle = MPI_FILE_NULL;
+        return MPI_SUCCESS;
+    }
     if (!file) {
         forget_dropped_writes(NULL);
         return NATIVE(File_close)(handle);
@@ -366,18 +388,24 @@ EXPORT(File_close, (MPI_File *handle)) {
     file->is_doubted = is_open(file) && hdf5_close == FINISHED && is_left_to_h5close(file);
     set_link(file->handle, &file->next);
     file->is_unfinished = hdf5_close != FINISHED;
+    enum abort by_pnetcdf = is_open(file) ? judge_pnetcdf_abort(file) : NO_ABORT;
+    enum abort by_netcdf = is_open(file) ? judge_netcdf_abort(file) : NO_ABORT;
+    file->is_aborted = by_pnetcdf == EARLY_ABORT || by_netcdf == EARLY_ABORT || is_refused;
+    bool is_late_abort = by_pnetcdf == LATE_ABORT || by_netcdf == LATE_ABORT;
+    if (is_late_abort) leave_after_late_abort(file);
+    bool is_meant_to_fail = hdf5_close == UNFINISHED_BY_HDF5 || (is_late_abort && file->is_unfinished);
     /* An ordinary path's draft stays in sight whenever its close fails. */
     if (file->is_unfinished && file->path) abandon(file);
-    if (!file->is_unfinished) abandon_if_incomplete(file);
+    if (!file->is_unfinished && !file->is_aborted) abandon_if_incomplete(file);
     forget_dropped_writes(file);
     pass_writes_on(file);
-    bool is_by_pnetcdf_abort = is_open(file) && is_aborted_by_pnetcdf(file);
-    file->is_aborted = (is_open(file) && is_aborted_by_netcdf(file)) || is_by_pnetcdf_abort || is_refused;
     /* PnetCDF closes each rank's own handle, and then the one that the ranks share. Only a rank that
      * is alone may decide by itself to leave the commit to that. */
     bool is_second_handle = !file->is_main_handle && file->ranks.size == 1;
     bool is_by_pnetcdf = pnetcdf_call == CLOSING || file->is_for_independent_mode;
     bool is_one_of_several = is_by_pnetcdf && is_second_handle && find_twin(file->tally, NULL, NULL);
+    /* MPI's own handle will have been freed when an error handler is called. */
+    if (file->path) *handle = MPI_FILE_NULL;
     /* An exit handler may come after MPI_Finalize, when any call to MPI would abort. */
     int class = file->core             ? close_stored(file, is_one_of_several)
                 : file->path           ? close_path(file, is_one_of_several)
@@ -386,12 +414,12 @@ EXPORT(File_close, (MPI_File *handle)) {
     /* That refusal was inferred, and the close may be the program's after all. */
     if (is_refused && file->may_replace_hdf5) class = MPI_ERR_IO;
     if (file->is_nameless) count_nameless_open(-1);
-    just_aborted = is_by_pnetcdf_abort ? file->tally : 0;
+    just_aborted = by_pnetcdf == EARLY_ABORT ? file->tally : 0;
     hints_of_aborted = file->given_hints;
     free(file);
     *handle = MPI_FILE_NULL;
-    /* The program never gets this result. After an error HDF5 1.10 would crash, and hide the exit status. */
-    return hdf5_close == UNFINISHED_BY_HDF5 ? MPI_SUCCESS : class;
+    /* After an error HDF5 1.10 would crash, and hide the exit status. */
+    return is_meant_to_fail ? MPI_SUCCESS : class;
 }
 
 static bool is_unannounced(const struct file *file) {
@@ -425,7 +453,7 @@ void finalize_files(void) {
     core_finish();
 }
 
-EXPORT(File_delete, (const char *path, MPI_Info info)) {
+static int delete_file(const char *path, MPI_Info info) {
     /* The new file has been dropped, and what has its name is an earlier save. */
     bool ends_abort = just_aborted && path && just_aborted == tally_of(path);
     just_aborted = 0;
@@ -447,6 +475,10 @@ EXPORT(File_delete, (const char *path, MPI_Info info)) {
     int class = mpi_class(core_delete(route.name, job));
     if (!job) count_nameless_deletion(-1);
     return class == MPI_SUCCESS ? class : fail_without_file(class);
+}
+
+EXPORT(File_delete, (const char *path, MPI_Info info)) {
+    return WITH_HANDLER_LAST(false, delete_file(path, info));
 }
 
 /* Whether this rank must bring the open in step with the draft, at a barrier on a `comm` that is not the file's.

@@ -5,7 +5,8 @@
  * complete the requests of calls that have ended. While the program has no such request, they only
  * pass the call on.
  *
- * They also give the error of such a call on an ordinary path that this rank has had to refuse. */
+ * They also give the error of such a call on an ordinary path that this rank has had to refuse,
+ * and see the end of any other such write. */
 #include "shim.h"
 
 #include <pthread.h>
@@ -110,6 +111,7 @@ void complete_requests(void) {
 
 /* Whether any of these belongs to a call that has yet to end. */
 static bool is_running(int count, const MPI_Request *handles) {
+    if (!requests) return false;
     bool found = false;
     complete_requests();
     pthread_mutex_lock(&lock);
@@ -124,6 +126,8 @@ static bool is_running(int count, const MPI_Request *handles) {
 struct refusal {
     MPI_Request handle;
     struct call_error error;
+    /* Not zero if this is no refusal, but a write that the watch with this number counts. */
+    uint64_t watch;
     /* The place of the handle among those of the call that has claimed it. */
     int index;
     struct refusal *next;
@@ -142,6 +146,14 @@ void refuse_request(MPI_File file, MPI_Request handle, int class) {
     struct refusal *refusal = allocate(sizeof *refusal);
     *refusal = (struct refusal){.handle = handle, .error = {file, class}};
     list_refusal(refusal);
+}
+
+void follow_collective_write(const struct watch *watch, MPI_Request handle) {
+    /* A write that is not followed counts for good. */
+    struct refusal *followed = watch->number && handle != MPI_REQUEST_NULL ? calloc(1, sizeof *followed) : NULL;
+    if (!followed) return;
+    *followed = (struct refusal){.handle = handle, .error.class = MPI_SUCCESS, .watch = watch->number};
+    list_refusal(followed);
 }
 
 /* Takes the refusals of these requests off the list, before a call that may free them. MPI could
@@ -186,8 +198,11 @@ static void settle_refusals(struct refusal *claimed, const MPI_Request *handles,
             list_refusal(it);
             continue;
         }
-        call_error = it->error;
-        mark_as_failed(statuses, it->index, it->error.class);
+        if (it->error.class != MPI_SUCCESS) {
+            call_error = it->error;
+            mark_as_failed(statuses, it->index, it->error.class);
+        }
+        if (it->watch) end_collective_write(it->watch);
         free(it);
     }
 }
@@ -218,7 +233,7 @@ enum { POLL_MICROSECONDS = 50 };
 #define TEST(function, parameters, arguments, count, statuses)                                     \
     int function parameters {                                                                      \
         if (!requests && !refusals) return NEXT(function) arguments;                               \
-        complete_requests();                                                                       \
+        if (requests) complete_requests();                                                         \
         struct refusal *claimed = claim_refusals(count, handles);                                  \
         int code = NEXT(function) arguments;                                                       \
         settle_refusals(claimed, handles, statuses);                                               \
@@ -242,7 +257,7 @@ enum { POLL_MICROSECONDS = 50 };
 #define GET_STATUS(function, unused)                                                               \
     int function(MPI_Request handle, int *done, MPI_Status *status) {                              \
         if (!requests && !refusals) return NEXT(function)(handle, done, status);                   \
-        complete_requests();                                                                       \
+        if (requests) complete_requests();                                                         \
         struct refusal *claimed = claim_refusals(1, &handle);                                      \
         int code = NEXT(function)(handle, done, status);                                           \
         if (claimed && code == MPI_SUCCESS && *done) call_error = claimed->error;                  \
@@ -250,10 +265,11 @@ enum { POLL_MICROSECONDS = 50 };
         return outcome(code, ONE_STATUS);                                                          \
     }
 
-/* No wait follows, so this is the last chance to tell of a refusal. */
+/* No wait follows, so this is the last chance to tell of a refusal. A write may go on. */
 #define FREE(function, unused)                                                                     \
     int function(MPI_Request *handle) {                                                            \
         struct refusal *claimed = claim_refusals(1, handle);                                       \
+        for (struct refusal *it = claimed; it; it = it->next) it->watch = 0;                       \
         int code = NEXT(function)(handle);                                                         \
         settle_refusals(claimed, handle, ONE_STATUS);                                              \
         return claimed ? outcome(code, ONE_STATUS) : code;                                         \
@@ -281,3 +297,61 @@ BOTH_NAMES(WAIT, Waitsome, (int n, MPI_Request handles[], int *ended, int at[], 
            (n, handles, ended, at, statuses), n,
            ({ int tested = NATIVE(Testsome)(n, handles, ended, at, statuses); done = *ended; tested; }),
            SOME_STATUSES)
+
+/* The polls of MPI 4.1, which leave a refusal to the wait that must follow. A later MPICH can take the place
+ * of the one that this library was built for, so they exist even where MPI lacks them. A program that looks
+ * for them at run time then finds them, and so they must work there too. */
+#if defined MPICH || MPI_VERSION * 10 + MPI_SUBVERSION >= 41
+
+static int poll_all(int n, const MPI_Request handles[], int *done, MPI_Status statuses[]) {
+    int code = MPI_SUCCESS;
+    *done = true;
+    for (int i = 0; i < n && *done && code == MPI_SUCCESS; i++)
+        code = PMPI_Request_get_status(handles[i], done, statuses == MPI_STATUSES_IGNORE ? MPI_STATUS_IGNORE : &statuses[i]);
+    return code;
+}
+
+static int poll_any(int n, const MPI_Request handles[], int *index, int *done, MPI_Status *status) {
+    *index = MPI_UNDEFINED;
+    int code = PMPI_Request_get_status(MPI_REQUEST_NULL, done, status);
+    for (int i = 0; i < n && *index == MPI_UNDEFINED && code == MPI_SUCCESS; i++) {
+        if (handles[i] == MPI_REQUEST_NULL) continue;
+        code = PMPI_Request_get_status(handles[i], done, status);
+        if (*done) *index = i;
+    }
+    return code;
+}
+
+static int poll_some(int n, const MPI_Request handles[], int *ended, int at[], MPI_Status statuses[]) {
+    int code = MPI_SUCCESS, count = 0;
+    *ended = MPI_UNDEFINED;
+    for (int i = 0; i < n && code == MPI_SUCCESS; i++) {
+        if (handles[i] == MPI_REQUEST_NULL) continue;
+        int done = false;
+        code = PMPI_Request_get_status(handles[i], &done, statuses == MPI_STATUSES_IGNORE ? MPI_STATUS_IGNORE : &statuses[count]);
+        if (done) at[count++] = i;
+        *ended = count;
+    }
+    return code;
+}
+
+/* Versions of mpi.h differ in how they declare these, if at all. */
+#define POLL(function, parameters, arguments, own, statuses)                                       \
+    int polled_##function parameters __asm__(#function);                                           \
+    int polled_##function parameters {                                                             \
+        static struct next next __attribute__((section("sheaf_next"))) = {.name = #function};      \
+        __typeof__(own) *native = next.address;                                                    \
+        if (!native) return own arguments;                                                         \
+        if (!requests) return native arguments;                                                    \
+        complete_requests();                                                                       \
+        return outcome(native arguments, statuses);                                                \
+    }
+
+BOTH_NAMES(POLL, Request_get_status_all, (int n, const MPI_Request handles[], int *done, MPI_Status statuses[]),
+           (n, handles, done, statuses), poll_all, ALL_STATUSES)
+BOTH_NAMES(POLL, Request_get_status_any, (int n, const MPI_Request handles[], int *index, int *done, MPI_Status *status),
+           (n, handles, index, done, status), poll_any, ONE_STATUS)
+BOTH_NAMES(POLL, Request_get_status_some, (int n, const MPI_Request handles[], int *ended, int at[], MPI_Status statuses[]),
+           (n, handles, ended, at, statuses), poll_some, SOME_STATUSES)
+
+#endif

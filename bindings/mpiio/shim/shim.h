@@ -26,11 +26,13 @@ struct watch {
     int reader;
     /* MPI's descriptor, once that has had a nonblocking write, and how many of those have not ended. */
     _Atomic int descriptor, running;
-    /* Whether a nonblocking collective write has been begun. Nothing shows its end. */
-    _Atomic bool may_write_later;
+    /* No other watch of this process has had this number. */
+    uint64_t number;
+    /* How many nonblocking collective writes have been begun, and not been ended by a wait or a test. */
+    _Atomic int collective_writes;
     /* Whether a split collective write has yet to be ended. */
     _Atomic bool is_in_split_write;
-    /* Whether an independent nonblocking write has been begun. `running` shows the end of those. */
+    /* Whether a nonblocking write has been begun. `running` shows the end of the independent ones. */
     _Atomic bool has_begun_nonblocking;
     /* How many blocking writes have failed, and have yet to tell the handle. */
     _Atomic int untold;
@@ -178,6 +180,7 @@ int close_path(struct file *file, bool is_one_of_several);
 void remove_replaced_at_exit(void);
 int finalize_stored(struct file *file);
 int finalize_path(struct file *file);
+/* The file may have been closed if these fail. */
 int resize_path(struct file *file, MPI_Offset size);
 int sync_path(struct file *file);
 int delete_path(const char *path, MPI_Info info);
@@ -229,6 +232,8 @@ extern _Thread_local bool is_in_read;
 extern _Thread_local bool may_be_copying;
 void start_watch(struct watch *watch);
 void end_watch(struct watch *watch);
+/* Counts the end of a nonblocking collective write, if the watch with this number still exists. */
+void end_collective_write(uint64_t number);
 /* After a call that has failed with errno, pauses and says whether to make it again. */
 bool is_worth_repeating(int descriptor, int *pauses);
 
@@ -312,13 +317,30 @@ void print_summary(void);
 MPI_File open_stand_in(void);
 /* The stand-in may be null only if `class` is an error. */
 int conclude_and_close(MPI_File stand_in, int class);
+/* The stand-in whose handler that has called on this thread. The handler may try to close it too. */
+extern _Thread_local MPI_File being_concluded;
 /* For an error that has no open file: calls the default handler for files, or the given one. */
 int fail_without_file(int class);
 int fail_with_handler(MPI_Errhandler handler, int class);
-/* While this is wanted, a handler of the program's that MPI calls on this thread is only noted. The
- * second function calls it, if `code` is an error, and gives the code that the program is to get. */
-void defer_handler(bool is_wanted);
-int call_deferred_handler(int code, bool has_file);
+/* A handler of the program's may throw, jump or close the file. So one that MPI calls during `call` is only
+ * noted. It is called last, if that gives an error. Unless it `has_file`, it gets MPI_FILE_NULL. */
+#define WITH_HANDLER_LAST(has_file, call)                                                         \
+    ({                                                                                            \
+        struct deferral outer = defer_handler(__builtin_frame_address(0));                        \
+        int result_of_call = call;                                                                \
+        end_deferral(outer, result_of_call, has_file);                                            \
+    })
+struct deferral {
+    /* Of the call that defers, or null. */
+    void *frame;
+    MPI_File_errhandler_function *handler;
+    /* As MPI has given it, which for a handler in Fortran is no MPI_File. */
+    MPI_File file;
+};
+struct deferral defer_handler(void *frame);
+int end_deferral(struct deferral outer, int code, bool has_file);
+/* Calls the handler that has been noted so far, and gives the code that the program is to get. */
+int call_handler_now(int code);
 /* Before this rank ends the job. Gives another the time to print the reason for their last error,
  * and the launcher the time to read what this one has printed. */
 void await_reason(void);
@@ -333,6 +355,8 @@ void report(uint64_t moved, MPI_Status *status);
 int start_request(struct file *file, const struct call *call, MPI_Request *request);
 /* Has the wait or test that ends this request of MPI's give `class`. */
 void refuse_request(MPI_File file, MPI_Request request, int class);
+/* Has the wait or test that ends this request of MPI's call end_collective_write. */
+void follow_collective_write(const struct watch *watch, MPI_Request request);
 /* Completes the requests of the calls that have ended. */
 void complete_requests(void);
 /* The numbers in a predefined type. */
@@ -425,7 +449,7 @@ void route_around_subfiling(const char *path, struct route *route);
 bool is_in_netcdf_open(void);
 /* Whether the call may have come through a netCDF that has no symbols. */
 bool is_from_nameless_netcdf(void *caller);
-/* Whether the sync that this thread has just made is one for which the program has not asked. */
+/* Whether the sync that this thread is making is one for which the program has not asked. */
 bool is_librarys_own_sync(struct file *file, void *caller);
 
 /* flushes.c */
@@ -448,8 +472,11 @@ void *find_next(struct next *next);
 
 /* netcdf.c */
 
-/* Before a close. Whether netCDF is giving up a netCDF-4 file that it has just created. */
-bool is_aborted_by_netcdf(const struct file *file);
+/* Whether a library is giving up a file that it has created. After an EARLY_ABORT, in the first define
+ * mode, it deletes the file. A LATE_ABORT is only a close to it. */
+enum abort { NO_ABORT, EARLY_ABORT, LATE_ABORT };
+/* Before a close, for a netCDF-4 file. */
+enum abort judge_netcdf_abort(const struct file *file);
 
 /* pnetcdf.c and local_files.c */
 
@@ -476,8 +503,8 @@ bool is_in_pnetcdf_open(void);
 /* The tally of the file that PnetCDF has just aborted on this thread, until it deletes it or frees its hints. */
 extern _Thread_local uint64_t just_aborted;
 extern _Thread_local MPI_Info hints_of_aborted;
-/* Collective, before a close. Whether PnetCDF is giving up a file that it has just created. */
-bool is_aborted_by_pnetcdf(struct file *file);
+/* Collective, before a close. */
+enum abort judge_pnetcdf_abort(struct file *file);
 /* The path of Sheaf's that this thread is having PnetCDF create, or null. */
 extern _Thread_local const char *being_created;
 /* If PnetCDF is about to create this path, leaves `clobber` to its open, and returns true. */
@@ -524,7 +551,7 @@ enum clobber take_deferred_clobber(const char *path);
     EXPORT(File_##name, parameters) {                                                             \
         struct file *file = find_file(handle);                                                    \
         if (!file) return NATIVE(File_##name) arguments;                                          \
-        return file->core ? conclude(handle, action) : on_path;                                   \
+        return WITH_HANDLER_LAST(true, file->core ? conclude(handle, action) : on_path);          \
     }
 
 /* For a function that touches no bytes of the file. */
