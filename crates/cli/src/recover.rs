@@ -6,7 +6,7 @@ use std::num::NonZero;
 use anyhow::Result;
 use serde_json::json;
 use sheaf_coordinator::RecoveryReport;
-use sheaf_core::{FileName, ServerId, SheafError, Status};
+use sheaf_core::{FileName, ServerId};
 use sheaf_local::options::ClusterOption;
 
 use crate::output::Output;
@@ -68,7 +68,8 @@ impl Recover {
 ///
 /// A lower number takes effect at each file's next save. The `keep` in a cluster file counts only
 /// when the cluster first starts. A file that SHEAF_KEEP has given its own number keeps that,
-/// unless it is named.
+/// unless it is named. If the command fails, nothing has changed. If the servers go while it makes
+/// the change, it waits for them.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  sheaf keep 10")]
 pub struct Keep {
@@ -92,18 +93,7 @@ impl Keep {
             }
             None => client.runtime.block_on(client.store.policy(Some(count))).map(drop),
         };
-        changed.map_err(keep_in_doubt)?;
+        changed?;
         show::line(count)
     }
-}
-
-/// The catalog takes a change before the servers copy it, and may take one whose answer is lost.
-pub fn keep_in_doubt(error: SheafError) -> SheafError {
-    if error.status != Status::Unavailable {
-        return error;
-    }
-    error.status.because(format!(
-        "{}. The number may have changed all the same: set it again before the next save",
-        error.message
-    ))
 }

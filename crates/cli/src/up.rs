@@ -8,7 +8,6 @@ use sheaf_core::Cluster;
 use sheaf_core::cluster::{CatalogKind, Model};
 use sheaf_local::{ClusterShape, CommandClient, LocalCluster, options};
 
-use crate::recover::keep_in_doubt;
 use crate::show;
 
 /// Start a cluster on this machine, or whatever of it has died
@@ -61,7 +60,7 @@ impl Up {
             match client.runtime.block_on(client.store.policy(Some(keep))) {
                 Ok(_) => {}
                 // The command that made the cluster must also work for starting its recovery.
-                Err(why) => tracing::warn!("--keep has failed: {}", keep_in_doubt(why)),
+                Err(why) => tracing::warn!("--keep has failed: {why}"),
             }
         }
         for warning in client.runtime.block_on(client.ignored_settings()) {

@@ -72,6 +72,19 @@ impl Ledger {
         }
     }
 
+    /// Makes a `change` that can be repeated, so that an error means that it has not been made.
+    ///
+    /// The catalog takes a change before the servers copy it. So an empty one goes first, and gets the
+    /// `timeout`. If the quorum goes after that, this waits for its return, as a commit does.
+    pub async fn change_for_certain<T, F: Future<Output = Result<T, CatalogError>>>(
+        &self,
+        timeout: Duration,
+        change: impl Fn() -> F,
+    ) -> Result<T, SheafError> {
+        self.retry_for(timeout, || self.fresh_position()).await?;
+        Ok(self.retry_forever(change).await)
+    }
+
     /// Asks until the catalog answers, and logs now and then why it is waiting.
     pub async fn retry_forever<T, F: Future<Output = Result<T, CatalogError>>>(
         &self,
@@ -90,6 +103,69 @@ impl Ledger {
                 Err(_) => {}
             }
             backoff.wait(&self.host).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+    use async_trait::async_trait;
+    use sheaf_core::Cluster;
+    use sheaf_core::catalog_log::{Policy, Replication};
+    use sheaf_core::message::server::Replicate;
+    use sheaf_core::quorum::Copies;
+    use sheaf_net::Host;
+    use sheaf_net::testing::TestMachine;
+
+    use super::*;
+    use crate::{MemoryCatalog, Replicas};
+
+    /// Servers that confirm so many more requests.
+    struct Leaving(AtomicU32);
+
+    #[async_trait]
+    impl Replicas for Leaving {
+        fn cluster(&self) -> &str {
+            "cluster"
+        }
+
+        async fn replicate(
+            &self,
+            _: Replicate,
+            _: Option<&Policy>,
+            _: Copies,
+            _: Duration,
+        ) -> Replication {
+            let are_up = self.0.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok();
+            let copies = if are_up { Copies::Durable } else { Copies::Few };
+            Replication { copies, ..Replication::default() }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_change_fails_only_if_it_was_not_made_whenever_the_quorum_goes() {
+        const PATIENCE: Duration = Duration::from_secs(10);
+        for confirmations in 0..3 {
+            let host = Host::new(TestMachine::new(1));
+            let ledger = Ledger::new(&host, Arc::new(MemoryCatalog::default()));
+            let cluster = Cluster { id: "cluster".into(), ..sheaf_core::testing::cluster(3, 0) };
+            let keeping = |keep| Some(Policy { keep, ..Policy::of(&cluster) });
+            ledger.change_policy(|_| keeping(5)).await.unwrap();
+
+            let servers = Arc::new(Leaving(confirmations.into()));
+            let ledger = ledger.replicated_to(servers.clone(), Duration::from_secs(4));
+            let lower = || ledger.change_policy(|_| keeping(1));
+            let come_back = async {
+                host.sleep(60 * PATIENCE).await;
+                servers.0.store(u32::MAX, Relaxed);
+            };
+            let (changed, ()) = tokio::join!(ledger.change_for_certain(PATIENCE, lower), come_back);
+            let expected =
+                if confirmations == 0 { (false, keeping(5)) } else { (true, keeping(1)) };
+            assert_eq!((changed.is_ok(), ledger.peek_policy().await.unwrap()), expected);
         }
     }
 }

@@ -157,21 +157,26 @@ impl StoreClient {
         self.context.backend.reclaim(&self.context).await
     }
 
-    /// The cluster's policy, after setting how many checkpoints to `keep` if that is given.
+    /// The cluster's policy, after setting how many checkpoints to `keep` if that is given. After an
+    /// error, the number is as it was.
     pub async fn policy(&self, keep: Option<NonZero<u32>>) -> Result<Policy, SheafError> {
-        let change = |policy: Option<Policy>| {
-            policy.map(|policy| Policy { keep: keep.map_or(policy.keep, u32::from), ..policy })
-        };
-        let policy =
-            self.context.retry_catalog(|| self.context.ledger.change_policy(change)).await?;
+        let Context { ledger, catalog_patience, .. } = &self.context;
+        let mut policy = self.context.retry_catalog(|| ledger.change_policy(|same| same)).await?;
+        let is_new = |keep: &u32| policy.as_ref().is_some_and(|policy| policy.keep != *keep);
+        if let Some(keep) = keep.map(u32::from).filter(is_new) {
+            let change = || ledger.change_policy(|now| now.map(|now| Policy { keep, ..now }));
+            policy = ledger.change_for_certain(*catalog_patience, change).await?;
+        }
         policy.ok_or_else(|| Status::Unavailable.because("no server has started yet"))
     }
 
-    /// Has one file of a cluster `keep` so many checkpoints, from its next save on.
+    /// Has one file of a cluster `keep` so many checkpoints, from its next save on. After an error,
+    /// the number is as it was.
     pub async fn set_keep(&self, given: &FileName, keep: NonZero<u32>) -> Result<(), SheafError> {
+        let Context { ledger, catalog_patience, .. } = &self.context;
         let name = self.stored_name(given).await?;
-        let exists =
-            self.context.retry_catalog(|| self.context.ledger.set_keep(&name, keep)).await?;
+        let change = || ledger.set_keep(&name, keep);
+        let exists = ledger.change_for_certain(*catalog_patience, change).await?;
         exists
             .then_some(())
             .ok_or_else(|| Status::NotCommitted.because(format!("{name} has no checkpoint")))
