@@ -9,5 +9,6 @@
 **Cause.** `LocalCluster::replace_lost_catalog` counts a member whose folder is on another host as lost. Nothing refuses a cluster file that is not for one machine.
 
 **Fix.** `sheaf up` refuses to format a catalog if the address of any member is not this machine's.
+At first it tried a bind to tell. With `ip_nonlocal_bind=1` any bind succeeds, and the folder was still moved. It now looks at the machine's interfaces.
 
 **Test.** `servers/up_on_real_hosts_formats_the_catalog`.

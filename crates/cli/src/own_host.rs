@@ -8,6 +8,7 @@ use std::net::{IpAddr, ToSocketAddrs};
 use anyhow::{Result, bail};
 use sheaf_core::cluster::ServerConfig;
 use sheaf_core::{Cluster, ServerId};
+use sheaf_local::interface_addresses;
 
 /// Refuses a `cluster` that takes server `id` to be apart from another on this host. Blocks.
 pub fn require_one_domain(cluster: &Cluster, id: ServerId) -> Result<()> {
@@ -31,14 +32,4 @@ pub fn require_one_domain(cluster: &Cluster, id: ServerId) -> Result<()> {
 
 fn addresses_of(server: &ServerConfig) -> BTreeSet<IpAddr> {
     server.address.to_socket_addrs().into_iter().flatten().map(|place| place.ip()).collect()
-}
-
-/// The addresses by which other hosts may reach this one.
-fn interface_addresses() -> BTreeSet<IpAddr> {
-    let places = nix::ifaddrs::getifaddrs().into_iter().flatten().filter_map(|it| it.address);
-    let addresses = places.filter_map(|place| {
-        let v4 = place.as_sockaddr_in().map(|it| IpAddr::from(it.ip()));
-        v4.or(place.as_sockaddr_in6().map(|it| it.ip().into()))
-    });
-    addresses.filter(|address| !address.is_loopback()).collect()
 }

@@ -35,6 +35,7 @@ pub use cluster::{CLUSTER_FILE, LocalCluster, write_site};
 pub use hangup::unless_nohup;
 pub use instance::{Instance, ProcessState};
 pub use nix::sys::signal::Signal;
+pub use ports::interface_addresses;
 pub use process::{Process, Role};
 pub use ranks::{NodeRanks, Ranks, fresh_job_name};
 pub use shape::{ClusterShape, describe};

@@ -4,9 +4,10 @@
 //! holds no socket, so each block of ports is also claimed by a link to the cluster's folder, and
 //! the claim lapses when that folder is removed.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
@@ -80,12 +81,21 @@ pub fn is_taken(address: &str) -> bool {
     bound.is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse)
 }
 
-/// Whether `address` is none of this machine's.
+/// Whether `address` is none of this machine's. A bind cannot tell: with `ip_nonlocal_bind`, any succeeds.
 pub fn is_elsewhere(address: &str) -> bool {
-    let is_foreign = |place| {
-        try_to_bind(place).is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
-    };
-    address.to_socket_addrs().into_iter().flatten().all(is_foreign)
+    let own = interface_addresses();
+    let is_here = |ip: IpAddr| ip.is_loopback() || ip.is_unspecified() || own.contains(&ip);
+    !address.to_socket_addrs().into_iter().flatten().any(|place| is_here(place.ip().to_canonical()))
+}
+
+/// The addresses by which other hosts may reach this one.
+pub fn interface_addresses() -> BTreeSet<IpAddr> {
+    let places = nix::ifaddrs::getifaddrs().into_iter().flatten().filter_map(|it| it.address);
+    let addresses = places.filter_map(|place| {
+        let v4 = place.as_sockaddr_in().map(|it| IpAddr::from(it.ip()));
+        v4.or(place.as_sockaddr_in6().map(|it| it.ip().into()))
+    });
+    addresses.filter(|address| !address.is_loopback()).collect()
 }
 
 /// Binds without listening, which stands in nobody's way, even if a child inherits the socket.
@@ -97,8 +107,6 @@ fn try_to_bind(place: SocketAddr) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     #[test]

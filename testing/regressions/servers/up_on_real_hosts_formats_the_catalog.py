@@ -3,7 +3,7 @@
 
 Three hosts each have a member and a server. After a power cut the operator runs `sheaf up /etc/sheaf` on each. No host has the
 other members' folders, so each takes the catalog for lost, moves its own member's folder aside, and formats an empty one.
-With CONTROL=1 that slip is left out.
+Two of the hosts have `ip_nonlocal_bind=1`, so that a bind to any address succeeds there. With CONTROL=1 that slip is left out.
 """
 
 import atexit
@@ -33,6 +33,7 @@ def make_host(number, address):
     there = ["nsenter", "--net", "--target", str(holder.pid)]
     run("ip", "link", "add", f"host{number}", "master", "hub", "up", "type", "veth", "peer", "eth0", "netns", holder.pid)
     run(*there, "sh", "-ec", f"ip link set lo up; ip address add {address}/24 dev eth0; ip link set eth0 up")
+    run(*there, "sh", "-ec", f"echo {int(number > 0)} > /proc/sys/net/ipv4/ip_nonlocal_bind")
     return shutil.copytree(site, SCRATCH / f"host{number}"), there
 
 
