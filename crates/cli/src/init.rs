@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv6Addr;
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use sheaf_core::Cluster;
 use sheaf_core::cluster::CatalogKind;
 use sheaf_local::{CLUSTER_FILE, ClusterShape, Process, Role, describe, write_site};
@@ -108,7 +108,16 @@ impl Args {
             parity: self.parity.unwrap_or(Cluster::default_parity(hosts.len())),
             ..ClusterShape::default()
         };
-        shape.check().map(|()| shape)
+        shape.check()?;
+        let (parity, domains) = (usize::from(shape.parity), hosts.len());
+        ensure!(
+            domains > parity,
+            "with parity {parity}, a save needs {} failure domains, and these servers have {domains}, \
+             since those of one host fail together. Name more hosts, or use `sheaf up` for a cluster \
+             on one machine",
+            parity + 1
+        );
+        Ok(shape)
     }
 
     fn host(&self, process: Process) -> &str {
