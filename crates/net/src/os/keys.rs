@@ -199,6 +199,12 @@ fn timeless(subject: &str, names: &[&str]) -> Result<CertificateParams, rcgen::E
 
 fn read_pem<T: PemObject>(path: &Path) -> io::Result<T> {
     let text = fs::read(path).map_err(|error| key_error(path, error.kind(), &error))?;
+    // It cannot be skipped, since etcd and the operator's other programs read these files too.
+    let marks: [&[u8]; 3] = [b"\xef\xbb\xbf-", b"\xff\xfe", b"\xfe\xff"];
+    if marks.iter().any(|mark| text.starts_with(mark)) {
+        let why = "it begins with a byte order mark. Save it as plain ASCII, or copy it again";
+        return Err(key_error(path, io::ErrorKind::InvalidData, &io::Error::other(why)));
+    }
     T::from_pem_slice(&text).map_err(|error| key_error(path, io::ErrorKind::InvalidData, &error))
 }
 
