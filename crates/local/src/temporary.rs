@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 use std::{fs, io, thread};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use sheaf_core::Cluster;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -34,7 +34,13 @@ impl TemporaryCluster {
         shape: ClusterShape,
         adjust: impl FnOnce(&mut Cluster),
     ) -> Result<Self> {
-        let folder = TempDir::with_prefix_in("sheaf-", parent)?;
+        let folder = TempDir::with_prefix_in("sheaf-", parent).map_err(|error| {
+            let parent = parent.display();
+            match error.kind() {
+                io::ErrorKind::NotFound => anyhow!("there is no folder {parent}. Make it first"),
+                kind => anyhow!("cannot make a cluster in the folder {parent}: {kind}"),
+            }
+        })?;
         let cluster = LocalCluster::open_or_make(folder.path(), || {
             let mut cluster = shape.on_loopback(folder.path())?;
             adjust(&mut cluster);
