@@ -23,7 +23,7 @@ use crate::disk::{Disk, damage, if_present, is_exhaustion};
 use crate::folder::STAMP;
 use crate::server::Server;
 
-const PROBE: &str = "probe";
+pub const PROBE: &str = "probe";
 
 /// The probes of one boot, which run one at a time.
 #[derive(Default)]

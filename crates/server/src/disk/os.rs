@@ -35,6 +35,9 @@ use sheaf_core::codec::scramble;
 use sheaf_net::Buffer;
 
 use super::{Disk, Sharing, Space, Stat, if_present};
+use crate::STAMP;
+use crate::disk_probe::PROBE;
+use crate::format::Kind;
 
 const PAGE: usize = 4096;
 const LOCK: &str = "lock";
@@ -57,6 +60,7 @@ impl OsDisk {
     pub fn open(dir: &Path) -> io::Result<Self> {
         let dir = std::path::absolute(dir)?;
         make_folder(&dir)?;
+        refuse_others_files(&dir)?;
         sheaf_fs::make_private_dir(&dir)?;
         let path = dir.join(LOCK);
         let lock = File::options().create(true).append(true).mode(FILE_MODE).open(&path)?;
@@ -231,6 +235,30 @@ fn make_folder(dir: &Path) -> io::Result<()> {
     fs::create_dir_all(dir)?;
     // Even if the folder was there: whoever made it may not have synced its name.
     sheaf_fs::sync_dir(&File::open(parent)?)
+}
+
+/// A server closes its folder to other users, and replaces files there. So it takes none that is in other use.
+/// One that has a stamp is a server's already, whatever has been put beside that.
+fn refuse_others_files(dir: &Path) -> io::Result<()> {
+    const NAMES: [&str; 4] = [LOCK, PROBE, STAMP, "lost+found"];
+    /// The server's own, and those of file systems' snapshots and quotas.
+    const PREFIXES: [&str; 9] =
+        ["stamp.", "catalog.", "aside.", "doubt.", "missed.", "fault.", ".", "aquota.", "quota."];
+    if dir.join(STAMP).try_exists()? {
+        return Ok(());
+    }
+    for entry in fs::read_dir(dir)? {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        let is_expected = NAMES.contains(&&*name)
+            || PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+            || Kind::parse(&name).is_some();
+        if !is_expected {
+            return Err(io::Error::other(format!(
+                "it holds other files than a server's, such as {name}. Give the server an empty folder"
+            )));
+        }
+    }
+    Ok(())
 }
 
 fn inode(file: &fs::Metadata) -> (u64, u64) {
