@@ -8,6 +8,6 @@
 
 **Cause.** Direct transfers are aligned to 4 KiB.
 
-**Fix.** A folder asks `statx` what alignment a file needs, and goes through the page cache if that is more. Servers still do not start on such a disk.
+**Fix.** A folder asks `statx` what alignment a file needs, and goes through the page cache if that is more. So do [servers](large-sectors-stop-servers.md).
 
 **Test.** `folder/large_sectors_fail_direct_transfers`.

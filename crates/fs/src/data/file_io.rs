@@ -82,8 +82,8 @@ fn check_is_own(dir: &Dir, path: &str, file: &File, found: &Metadata) -> io::Res
     Ok(())
 }
 
-/// Whether direct I/O to `file` must be aligned to more than a [`PAGE`].
-fn has_large_sectors(file: &File) -> bool {
+/// Whether direct I/O to `file` must be aligned to more than a page of 4 KiB.
+pub fn has_large_sectors(file: &File) -> bool {
     let found = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
     found.is_ok_and(|it| it.stx_dio_offset_align.max(it.stx_dio_mem_align) as usize > PAGE)
 }

@@ -3,7 +3,7 @@
 //! No file stays open between calls. So descriptors are bounded by the calls in progress, however
 //! many objects are open, and a file that has been removed cannot be used by mistake. That is safe
 //! because no write leaves dirty pages whose failure could go unreported: each is direct, or
-//! synchronous where the file system has no direct I/O.
+//! synchronous where the file system has no direct I/O in pages.
 //!
 //! # Faults
 //!
@@ -72,6 +72,8 @@ impl OsDisk {
             }
         })?;
         let open_flags = match File::options().read(true).custom_flags(libc::O_DIRECT).open(&path) {
+            // Files are laid out in pages on every disk, so that a folder can be moved to any other.
+            Ok(direct) if sheaf_fs::has_large_sectors(&direct) => libc::O_DSYNC,
             Ok(_) => libc::O_DIRECT,
             Err(error) if error.kind() == ErrorKind::InvalidInput => libc::O_DSYNC,
             Err(error) => return Err(error),
