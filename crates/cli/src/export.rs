@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use sheaf::{Job, Piece};
 use sheaf_coordinator::OpenCheckpoint;
+use sheaf_core::arrays::Contents;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::retry::may_pass;
 use sheaf_core::{ByteRange, Checkpoint, FileName, SheafError, Status};
@@ -93,30 +94,36 @@ impl Args {
     }
 
     fn export(&self, client: &CommandClient, wanted: Option<Checkpoint>) -> Result<()> {
-        let kept = self.find(client, wanted)?;
+        let found = self.find(client, wanted)?;
         let cannot_export = || format!("cannot export to {}", self.out.display());
-        let data_bytes = self.write(client, &kept).with_context(cannot_export)?;
+        let held = self.hold(client, wanted.map(|_| &found)).with_context(cannot_export)?;
+        let kept = held.as_ref().map_or(found, OpenCheckpoint::record);
+        let written = self.write(client, &kept, held.as_ref());
+        if let Some(held) = held {
+            client.runtime.block_on(held.close());
+        }
+        let (image, arrays, data_bytes) = written.with_context(cannot_export)?;
+        array_list::publish(image, &arrays).with_context(cannot_export)?;
         let copied =
             Copied { file: &self.file, checkpoint: kept.number, size: kept.size, data_bytes };
         self.output.print(&copied, format_args!("Exported {copied} to {}.", self.out.display()))
     }
 
-    /// Writes the ordinary file and its list of arrays, and returns how many bytes of data it has.
-    fn write(&self, client: &CommandClient, kept: &KeptCheckpoint) -> Result<u64> {
+    /// Writes the ordinary file. Gives it with its arrays, and how many bytes of data it has.
+    fn write(
+        &self,
+        client: &CommandClient,
+        kept: &KeptCheckpoint,
+        held: Option<&OpenCheckpoint>,
+    ) -> Result<(Replacement, Contents, u64)> {
         refuse_stored_name(&self.out, &client.site.path)?;
         let image = Replacement::of(&self.out)?;
         let too_large = || format!("its file system cannot have a file of {}", Size(kept.size));
         let out = CheckedFile::new(image.file())?;
         out.set_length(kept.size).with_context(too_large)?;
         let arrays = client.runtime.block_on(client.store.arrays(&self.file, kept))?;
-        let held = self.hold(client, kept)?;
-        let copied = self.copy(client, kept, held.as_ref(), out);
-        if let Some(held) = held {
-            client.runtime.block_on(held.close());
-        }
-        let bytes = copied?;
-        array_list::publish(image, &arrays)?;
-        Ok(bytes)
+        let bytes = self.copy(client, kept, held, out)?;
+        Ok((image, arrays, bytes))
     }
 
     fn find(&self, client: &CommandClient, wanted: Option<Checkpoint>) -> Result<KeptCheckpoint> {
@@ -124,16 +131,18 @@ impl Args {
         Ok(file.begin(&self.file, Purpose::Load(wanted))?.remove(0))
     }
 
+    /// Holds the `wanted` checkpoint, or else the one that is the newest by now.
+    ///
     /// Nothing holds a checkpoint in a folder but its open files, of which there may be too many.
     fn hold(
         &self,
         client: &CommandClient,
-        kept: &KeptCheckpoint,
+        wanted: Option<&KeptCheckpoint>,
     ) -> Result<Option<OpenCheckpoint>> {
         if client.site.cluster.folder.is_some() {
             return Ok(None);
         }
-        let open = client.store.open(&self.file, Some((kept.number, kept.attempt)));
+        let open = client.store.open(&self.file, wanted.map(|it| (it.number, it.attempt)));
         Ok(Some(client.runtime.block_on(open)?))
     }
 
@@ -149,6 +158,38 @@ impl Args {
             return Ok(());
         }
         Err(Status::Conflict.because(format!("{} was replaced while it was read", self.file)))
+    }
+
+    /// What to report of an `error` in reading from a hold. That lapses if the command is suspended, and a
+    /// checkpoint that has expired meanwhile then seems to be damaged.
+    async fn explain(
+        &self,
+        client: &CommandClient,
+        kept: &KeptCheckpoint,
+        error: SheafError,
+    ) -> SheafError {
+        self.check_kept(client, kept).await.err().filter(|gone| !may_pass(gone)).unwrap_or(error)
+    }
+
+    /// As [`sheaf_coordinator::StoreClient::extents`], for a checkpoint that is `held`, and may have expired.
+    async fn held_extents(
+        &self,
+        client: &CommandClient,
+        held: &OpenCheckpoint,
+        mut visit: impl AsyncFnMut(ByteRange) -> Result<(), SheafError>,
+    ) -> Result<(), SheafError> {
+        let mut rest = ByteRange::new(0, held.size());
+        while !rest.is_empty() {
+            let (until, ranges) = match held.list(rest, BATCH_PIECES).await {
+                Ok(listed) => listed,
+                Err(error) => return Err(self.explain(client, &held.record(), error).await),
+            };
+            for range in ranges {
+                visit(range).await?;
+            }
+            rest.start = until;
+        }
+        Ok(())
     }
 
     /// Copies the checkpoint durably, and returns how many bytes of data it had.
@@ -167,12 +208,17 @@ impl Args {
             let (reader, pieces) = (copier.clone(), batch.clone());
             let read = host.blocking(move || reader.lock().read(&pieces)).await;
             let is_kept = OptionFuture::from(held.map(|_| self.check_kept(client, kept))).await;
+            let is_job_lost = read.as_ref().is_err_and(|error| error.status == Status::PeerLost);
             match held.zip(is_kept) {
                 // A job reads by number, which is quicker, but only the hold outlasts that number.
-                Some((held, Err(gone))) if !may_pass(&gone) => {
+                Some((held, is_kept))
+                    if is_job_lost || is_kept.as_ref().is_err_and(|gone| !may_pass(gone)) =>
+                {
                     let buffer = mem::take(&mut copier.lock().buffer);
-                    let filled = batch.read_from(held, buffer).await?;
-                    copier.lock().buffer = filled;
+                    match batch.read_from(held, buffer).await {
+                        Ok(filled) => copier.lock().buffer = filled,
+                        Err(error) => return Err(self.explain(client, kept, error).await),
+                    }
                 }
                 Some((_, is_kept)) => read.and(is_kept)?,
                 None => read?,
@@ -182,10 +228,6 @@ impl Args {
         };
         let (mut batch, mut bytes, bar) = (Batch::default(), 0, show::bar("Exporting", kept.size));
         let visit = async |mut range: ByteRange| {
-            // The listing has a hold of its own, which it has taken by number.
-            if bytes == 0 && held.is_some() {
-                self.check_kept(client, kept).await?;
-            }
             bytes += range.len();
             while let Some(full) = batch.fill_from(&mut range) {
                 copy(full).await?;
@@ -193,10 +235,15 @@ impl Args {
             }
             Ok(())
         };
-        client.runtime.block_on(client.store.extents(&self.file, Some(kept.number), visit))?;
+        match held {
+            Some(held) => client.runtime.block_on(self.held_extents(client, held, visit)),
+            None => {
+                client.runtime.block_on(client.store.extents(&self.file, Some(kept.number), visit))
+            }
+        }?;
         client.runtime.block_on(copy(batch))?;
         copier.lock().out.sync()?;
-        if bytes == 0 || held.is_none() {
+        if held.is_none() {
             client.runtime.block_on(self.check_kept(client, kept))?;
         }
         Ok(bytes)
