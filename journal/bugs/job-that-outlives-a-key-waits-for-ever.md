@@ -8,6 +8,12 @@
 
 **Cause.** `Ledger::retry_forever` takes a refused key for an outage, also in a call that has never reached the catalog. A process reads its key only once.
 
-**Fix.** None yet.
+**Fix.** A step that has no outcome in doubt no longer waits for a catalog that refuses the key (`Ledger::retry_unless_denied`). The call then fails with `SHEAF_DENIED`.
+The catalog cannot record that, so the coordinator first warns every rank, as it does for any outcome without copies. No rank can then have taken another.
+A job that has lost a rank before the roll call gets `SHEAF_PEER_LOST`, as it would from any catalog, and the message names the key.
+A stored file's sync or close fails too. It cannot end its draft, which another open of its job could commit, so it first waits 34 s for its lease to lapse.
 
-**Test.** `servers/job_that_outlives_a_key_waits_for_ever`.
+**Not covered.** Where a call may have an outcome that the process cannot learn, it still waits, by row 7: if the key changes after the commit was sent, or if a rank loses its leader
+after the roll call. Putting the old key back ends that wait.
+
+**Test.** `servers/job_that_outlives_a_key_waits_for_ever`, `stored/open_file_that_outlives_a_key_waits_for_ever`.

@@ -56,7 +56,7 @@ impl Lease<'_> {
 
     async fn renew(&self) -> Result<(), SheafError> {
         let id = self.id;
-        match self.retry.watch_change(self.context.backend.renew(self.context, id)).await {
+        match self.retry.watch_change(self.context.backend.renew(self.context, id)).await? {
             true => Ok(()),
             false => Err(Status::PeerLost.because(format!("attempt {id} was given up"))),
         }

@@ -1,6 +1,5 @@
 //! Opening an attempt.
 
-use std::collections::BTreeSet;
 use std::sync::Once;
 
 use sheaf_catalog::{CatalogError, Opened};
@@ -86,13 +85,13 @@ impl Attempt<'_> {
         let keep_renewing = async {
             loop {
                 host.sleep(self.lease().every).await;
-                self.retry.watch_change(ledger.renew(self.id, &BTreeSet::new())).await;
+                self.retry.watch_change(self.context.backend.renew(self.context, self.id)).await?;
             }
         };
         tokio::select! {
             biased;
             opened = open => opened,
-            never = keep_renewing => never,
+            denied = keep_renewing => denied,
         }
     }
 

@@ -21,7 +21,9 @@ impl Attempt<'_> {
         let ask = || async {
             match ledger.peek_policy().await {
                 // Such a catalog takes no commit, and says why.
-                Err(CatalogError::Outdated(_) | CatalogError::EarlierVersion) => Ok(None),
+                Err(
+                    CatalogError::Outdated(_) | CatalogError::EarlierVersion | CatalogError::Denied,
+                ) => Ok(None),
                 answer => answer,
             }
         };

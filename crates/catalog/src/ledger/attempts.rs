@@ -82,13 +82,13 @@ impl Ledger {
         let keys = keys_of(id.run, Some(file));
         // A server that crawls could otherwise draw each try out to most of a minute.
         let limit = self.replication_limit().map(timeouts::quorum_try);
-        self.retry_forever(|| async {
+        self.retry_unless_denied(|| async {
             match self.try_change_within(&keys, &rule, |_| limit).await {
                 None | Some(Err(CatalogError::NoQuorum)) => Ok(Err(CatalogError::NoQuorum.into())),
                 Some(answer) => answer,
             }
         })
-        .await
+        .await?
     }
 
     /// Renews an attempt's lease, and fences `epochs`. Says whether it is still open.
@@ -137,7 +137,8 @@ impl Ledger {
         file: &FileName,
         held: &KeptCheckpoint,
     ) -> Option<KeptCheckpoint> {
-        self.change(&[Key::open(id.run).into(), Key::file(file).into()], |transaction| {
+        let keys = [Key::open(id.run).into(), Key::file(file).into()];
+        let rule = |transaction: &mut Transaction| {
             let open = transaction.attempt(id)?;
             let now = transaction.current_record(file, held)?;
             let Some(open) = open else { return Ok(None) };
@@ -147,8 +148,8 @@ impl Ledger {
             };
             transaction.put(&Key::open(id.run), &OpenAttempt { holds: vec![now.clone()], ..open });
             Ok(Some(now))
-        })
-        .await
+        };
+        self.retry_unless_denied(|| self.try_change(&keys, &rule)).await.ok()?
     }
 
     /// Opens an attempt that holds a checkpoint which is no longer kept. A round of reclaiming that

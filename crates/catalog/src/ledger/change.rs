@@ -12,6 +12,7 @@ use sheaf_format::{Stored, checked};
 use sheaf_net::Backoff;
 
 use super::claim::{Claim, Contender};
+use super::retry::key_was_changed;
 use super::transaction::Transaction;
 use super::{Ledger, damage};
 use crate::keys::{FILES, Key};
@@ -238,7 +239,8 @@ impl Ledger {
     }
 
     /// As [`Self::change`], for a rule that decides no outcome. It waits for the catalog for as long
-    /// as that takes, but gives up on a quorum of servers, unless the rule may have committed.
+    /// as that takes, but gives up on a quorum of servers, and on a key that is refused, unless the rule
+    /// may have committed.
     pub(super) async fn change_or_refuse<T>(
         &self,
         keys: &[Selector],
@@ -246,16 +248,20 @@ impl Ledger {
     ) -> Result<T, SheafError> {
         let replication = self.replication_limit().unwrap_or_default();
         let patience = timeouts::quorum_wait_after(replication, self.lacked);
-        let lacking_since = Mutex::new(None);
+        let (lacking_since, is_in_doubt) = (Mutex::new(None), Mutex::new(false));
         let try_once = || async {
             let began = self.host.now();
             let mut may_have_committed = false;
             let noting = |transaction: &mut Transaction| {
                 let result = rule(transaction);
                 may_have_committed = transaction.may_have_committed;
+                *is_in_doubt.lock() |= may_have_committed;
                 result
             };
             let answer = self.try_change(keys, noting).await;
+            if matches!(answer, Err(CatalogError::Denied)) && !*is_in_doubt.lock() {
+                return Ok(Err(key_was_changed()));
+            }
             let mut since = lacking_since.lock();
             if !matches!(answer, Err(CatalogError::NoQuorum)) || may_have_committed {
                 *since = None;

@@ -366,7 +366,7 @@ impl Ledger {
     /// conflicts.
     pub async fn is_draft_busy(&self, draft: RunId) -> bool {
         let name = FileName::of_draft(draft);
-        let open = self.retry_forever(|| self.open_attempts()).await;
+        let open = self.retry_unless_denied(|| self.open_attempts()).await.unwrap_or_default();
         open.iter().any(|open| open.file == name && matches!(open.purpose, Purpose::Save(_)))
     }
 }

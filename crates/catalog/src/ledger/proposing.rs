@@ -17,9 +17,13 @@ use sheaf_core::{AttemptId, Call, Outcome, Status, timeouts};
 use sheaf_net::InjectedBug;
 
 use super::Ledger;
+use super::retry::key_was_changed;
 use super::transaction::Transaction;
 use crate::keys::Key;
 use crate::{CatalogError, Selector};
+
+/// A catalog that refuses the key records nothing. So to roll calls it is an incarnation that has lost the outcome.
+const REFUSES_KEY: u64 = u64::MAX;
 
 /// The ranks of a job, as its coordinator reaches them.
 #[async_trait]
@@ -126,7 +130,10 @@ impl Ledger {
                 }
                 Ok(outcome)
             };
-            return self.change(keys, alone).await;
+            return match saves_nothing {
+                true => self.retry_unless_denied(|| self.try_change(keys, alone)).await?,
+                false => self.change(keys, alone).await,
+            };
         };
         let safeguard = Mutex::new((!saves_nothing).then_some(Safeguard::Copies));
         // The silent servers have been waited for by the time that the ranks are warned.
@@ -155,8 +162,16 @@ impl Ledger {
             }
             progress
         };
+        let try_or_refuse = || async {
+            match try_once().await {
+                Err(CatalogError::Denied) if !self.has_proposed(id.call) => {
+                    Ok(proposer.refuse_for_key(id.call))
+                }
+                progress => progress,
+            }
+        };
         loop {
-            let roll_calls = match self.retry_forever(try_once).await {
+            let roll_calls = match self.retry_forever(try_or_refuse).await {
                 Progress::Decided(outcome) => return outcome,
                 Progress::NeedsRollCalls(roll_calls) => roll_calls,
             };
@@ -213,6 +228,16 @@ impl Ledger {
 }
 
 impl Proposer {
+    /// Fails a `call` for which no catalog has been sent an outcome, once every rank has been warned.
+    fn refuse_for_key(&self, call: Call) -> Progress {
+        let warning = RollCall { call, incarnation: REFUSES_KEY, is_warning: true };
+        let unanswered = self.proposals.lock().roll_calls_for(warning);
+        match unanswered.is_empty() {
+            true => Progress::Decided(Err(key_was_changed())),
+            false => Progress::NeedsRollCalls(unanswered),
+        }
+    }
+
     fn try_rule(
         &self,
         transaction: &mut Transaction,

@@ -2,11 +2,18 @@
 
 use std::time::Duration;
 
-use sheaf_core::{SheafError, timeouts};
+use sheaf_core::{SheafError, Status, timeouts};
 use sheaf_net::Backoff;
 
 use super::Ledger;
 use crate::CatalogError;
+
+/// The error of a call whose key the catalog refuses, although it has accepted it before.
+pub(super) fn key_was_changed() -> SheafError {
+    let refusal = CatalogError::Denied;
+    Status::Denied
+        .because(format!("{refusal}. If it was changed, start the job again with the new one"))
+}
 
 impl Ledger {
     /// Asks until the catalog answers or refuses the key, or `timeout` runs out.
@@ -83,6 +90,21 @@ impl Ledger {
     ) -> Result<T, SheafError> {
         self.retry_for(timeout, || self.fresh_position()).await?;
         Ok(self.retry_forever(change).await)
+    }
+
+    /// As [`Self::retry_forever`], for a caller that has no outcome in doubt. A process reads its key only
+    /// once, so it is no use to wait for a catalog that refuses that.
+    pub async fn retry_unless_denied<T, F: Future<Output = Result<T, CatalogError>>>(
+        &self,
+        ask: impl Fn() -> F,
+    ) -> Result<T, SheafError> {
+        self.retry_forever(|| async {
+            match ask().await {
+                Err(CatalogError::Denied) => Ok(Err(key_was_changed())),
+                answer => answer.map(Ok),
+            }
+        })
+        .await
     }
 
     /// Asks until the catalog answers, and logs now and then why it is waiting.

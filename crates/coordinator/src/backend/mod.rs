@@ -100,8 +100,8 @@ pub trait Backend: Drafts + Readers {
     /// Renews an attempt's lease, and says whether it is still open. This tries once.
     async fn try_renew(&self, context: &Context, id: AttemptId) -> Result<bool, SheafError>;
 
-    /// As [`Self::try_renew`].
-    async fn renew(&self, context: &Context, id: AttemptId) -> bool;
+    /// As [`Self::try_renew`], but fails only if the key is refused.
+    async fn renew(&self, context: &Context, id: AttemptId) -> Result<bool, SheafError>;
 
     /// Makes sure that what is written under these revoked `epochs` from now on can do no harm.
     async fn fence(&self, context: &Context, id: AttemptId, epochs: BTreeSet<Epoch>);

@@ -181,7 +181,7 @@ impl DraftAccess {
             let is_out_of_touch = context.servers.out_of_touch_refusals() > refusals;
             if is_out_of_touch && self.may_retry && may_pass(&error) {
                 let ask = || context.ledger.fences(self.owner);
-                policy.watch(context.ledger.retry_forever(ask)).await;
+                policy.watch(context.ledger.retry_unless_denied(ask)).await?;
             }
             retries.wait_or_fail(error).await?;
         }

@@ -49,7 +49,7 @@ impl StoreClient {
 impl Enrolment {
     /// Renews it now, and says whether writers still find it.
     pub async fn renew(&self) -> bool {
-        self.client.context.backend.renew(&self.client.context, self.id).await
+        self.client.context.backend.renew(&self.client.context, self.id).await.unwrap_or(false)
     }
 
     /// Ends it. If the store does not answer now, its lease lapses instead.

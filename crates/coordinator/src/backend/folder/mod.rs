@@ -243,14 +243,14 @@ impl Backend for InFolder {
         Ok(is_open)
     }
 
-    async fn renew(&self, context: &Context, id: AttemptId) -> bool {
+    async fn renew(&self, context: &Context, id: AttemptId) -> Result<bool, SheafError> {
         // Waiting here would count as a folder that hangs, and so stop the clock that refuses the call.
         let renewed = self.try_renew(context, id).await;
         match &renewed {
             Ok(_) => self.folder.note_renewal(id.run),
             Err(error) => self.folder.note_failed_renewal(id.run, error),
         }
-        renewed.unwrap_or(true)
+        Ok(renewed.unwrap_or(true))
     }
 
     /// A file system cannot refuse a writer. [`Folder`] says why it need not.

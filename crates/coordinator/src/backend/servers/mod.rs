@@ -57,7 +57,11 @@ impl Backend for OnServers {
                 answer => answer,
             }
         };
-        attempt.retrying(|| attempt.retry.watch_change(ledger.retry_forever(ask))).await
+        attempt
+            .retrying(|| async {
+                attempt.retry.watch_change(ledger.retry_unless_denied(ask)).await?
+            })
+            .await
     }
 
     /// Nobody can put anything on servers but through Sheaf.
@@ -91,8 +95,9 @@ impl Backend for OnServers {
         Ok(context.ledger.try_renew(id, &BTreeSet::new()).await?)
     }
 
-    async fn renew(&self, context: &Context, id: AttemptId) -> bool {
-        context.ledger.renew(id, &BTreeSet::new()).await
+    async fn renew(&self, context: &Context, id: AttemptId) -> Result<bool, SheafError> {
+        let (ledger, no_fences) = (&context.ledger, BTreeSet::new());
+        ledger.retry_unless_denied(|| ledger.try_renew(id, &no_fences)).await
     }
 
     /// The catalog has the fence first, so that a server which restarts still learns of it.
@@ -169,7 +174,13 @@ impl Backend for OnServers {
         known: &RunOutcomes,
         reason: &str,
     ) -> RunOutcomes {
-        context.ledger.retry_forever(|| context.ledger.end_run(id.run, known, reason)).await
+        let end = || context.ledger.end_run(id.run, known, reason);
+        // Any catalog would give the same status, so one that refuses the key need not record it.
+        context.ledger.retry_unless_denied(end).await.unwrap_or_else(|refusal| {
+            let mut outcomes = known.clone();
+            outcomes.give_up(&format!("{reason}, and {}", refusal.message));
+            outcomes
+        })
     }
 
     async fn peek_loss(&self, context: &Context, run: RunId) -> Result<Option<String>, SheafError> {

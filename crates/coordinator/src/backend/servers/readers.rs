@@ -24,7 +24,7 @@ impl Readers for OnServers {
 
     async fn has_readers(&self, context: &Context, draft: RunId) -> Result<bool, SheafError> {
         let name = name_for(draft)?;
-        let open = context.ledger.retry_forever(|| context.ledger.open_attempts()).await;
+        let open = context.ledger.retry_unless_denied(|| context.ledger.open_attempts()).await?;
         Ok(open.iter().any(|open| open.file == name))
     }
 
