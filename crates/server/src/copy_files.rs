@@ -162,6 +162,13 @@ impl CopyFiles {
         Ok(is_foreign)
     }
 
+    /// Frees room on a full disk for a copy that is set aside, by cutting the file that the next rewrite
+    /// replaces anyway. The files have room for two catalogs each, so that one still fits.
+    pub fn free_room_for_a_copy(&self, disk: &dyn Disk) -> io::Result<()> {
+        let half = disk.stat(NAMES[self.current])?.length / 2;
+        disk.shorten(NAMES[1 - self.current], half.next_multiple_of(disk.alignment()))
+    }
+
     /// Whether the reserve should be adjusted, now that `turnover` bytes of objects have been
     /// written or deleted.
     pub fn is_adjustment_due(&self, turnover: u64) -> bool {
