@@ -130,6 +130,9 @@ int sheaf_load(sheaf_job *job, const char *file, uint64_t *checkpoint, const she
  * thread may free them meanwhile. */
 uint64_t sheaf_memory_mark(const sheaf_array *array);
 
+/* For the same bindings. Whether an address is in a live frame of this thread's stack. */
+int sheaf_is_on_stack(const void *address);
+
 /* For the same bindings. The index of an array whose memory this thread has freed, or else `count`. */
 size_t sheaf_find_freed(const sheaf_array *arrays, size_t count);
 

@@ -3,8 +3,9 @@
 ! A layout remembers where its variables are, so they must have the TARGET attribute. A mistake in a
 ! layout is kept until the next collective call, which then fails on all ranks alike.
 !
-! A plain assignment may move a variable that is on the heap, and the layout cannot follow it. So such
-! an address is taken only within the call that uses it, by a procedure that the call is given.
+! A plain assignment may move a variable that is on the heap. What is on the stack may be a compiler's
+! copy, or end with its procedure. The layout can follow neither. So only a static address is kept, and
+! any other is taken within the call that uses it, by a procedure that the call is given.
 !
 ! Models compile this file with their own flags. For -fno-automatic, a procedure that needs fresh
 ! variables is RECURSIVE. For -fno-realloc-lhs, nothing is allocated by an assignment.
@@ -79,9 +80,9 @@ module sheaf
     type(sheaf_array) :: array
     ! From sheaf_memory_mark, when it was added.
     integer(c_int64_t) :: mark = FIXED
-    ! The thread that added it, and where its stack ended then.
-    integer(c_intptr_t) :: thread = 0, stack_end = 0
-    logical :: has_served = .false.
+    ! Where the stack ended then.
+    integer(c_intptr_t) :: stack_end = 0
+    logical :: is_on_stack = .false., has_served = .false.
     character(kind=c_char, len=:), allocatable :: name, refusal
     type(held_text), allocatable :: dimensions(:)
   end type
@@ -109,7 +110,7 @@ module sheaf
     ! `halo` cells are skipped at both ends of each axis, unless `halo_after` gives the far end's.
     ! `dimensions` has a name for each axis.
     !
-    ! Only the `add_fields` of a call may add a variable that is on the heap.
+    ! Only the `add_fields` of a call may add a variable that is on the heap or the stack.
     generic :: add => add_int32, add_int64, add_float32, add_float64, add_complex64, add_complex128
     procedure, private :: set_text, set_int32, set_int64, set_float32, set_float64
     ! call layout%set_attribute(name, value [, array])
@@ -268,6 +269,11 @@ module sheaf
       type(sheaf_array) :: array
     end function
 
+    integer(c_int) function c_is_on_stack(place) bind(c, name="sheaf_is_on_stack")
+      import
+      type(c_ptr), value :: place
+    end function
+
     integer(c_size_t) function c_find_freed(arrays, count) bind(c, name="sheaf_find_freed")
       import
       type(sheaf_array) :: arrays(*)
@@ -275,10 +281,6 @@ module sheaf
     end function
 
     type(c_ptr) function c_last_error() bind(c, name="sheaf_last_error")
-      import
-    end function
-
-    integer(c_intptr_t) function pthread_self() bind(c)
       import
     end function
 
@@ -609,7 +611,10 @@ contains
       listed => layout%variables(at)
       listed%has_served = .true.
       if (listed%mark /= FIXED) call refuse(listed, "is on the heap, where it may have moved since " // &
-        "it was added. Add it in a procedure, and give that to each save or load as add_fields")
+        "it was added, or on another thread's stack. Add it in a procedure, and give that to each " // &
+        "save or load as add_fields")
+      if (listed%is_on_stack) call refuse(listed, "is on the stack, where it may be a compiler's copy " // &
+        "or have ended since it was added. Give the variable the SAVE attribute, or add it in add_fields")
     end do
     of_call = layout
     ! Under -flto a direct call may be inlined, and its frame would then hold the model's live variables.
@@ -623,12 +628,6 @@ contains
       if (.not. listed%has_served) then
         if (has_gone(listed, frame)) call refuse(listed, "has not outlived add_fields " // &
           "as it was added: it is a local variable or a compiler's copy, or has been changed")
-      else if (listed%mark == FIXED) then
-        ! Two threads' stacks cannot be compared.
-        if (listed%thread == pthread_self()) then
-          if (has_gone(listed, frame)) call refuse(listed, "has not outlived the procedure that " // &
-            "added it: it is a local variable or a compiler's copy")
-        end if
       end if
       arrays(at) = listed%array
       arrays(at)%name = c_loc(listed%name)
@@ -838,8 +837,10 @@ contains
     call take(start, "start", 1, new%array%start)
     if (layout%c_order) call reverse(new%array)
     if (present(dimensions)) call name_axes()
-    if (.not. allocated(new%refusal)) new%mark = c_memory_mark(new%array)
-    new%thread = pthread_self()
+    if (.not. allocated(new%refusal)) then
+      new%mark = c_memory_mark(new%array)
+      new%is_on_stack = c_is_on_stack(new%array%data) /= 0
+    end if
     new%stack_end = address(c_loc(axes))
     call enter(layout, new)
 

@@ -38,7 +38,7 @@ contains
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: file
     type(sheaf_layout) :: layout
-    integer(c_int32_t), target :: mine(1)
+    integer(c_int32_t), save, target :: mine(1)
     mine = in_world
     call layout%add("ranks", mine, [sheaf_size(job)], [sheaf_rank(job) + 1])
     call sheaf_save(job, file, 2_c_int64_t, layout, status)

@@ -47,7 +47,7 @@ program interface_test
   use sheaf
   implicit none
   type(sheaf_job) :: job
-  integer, target :: column(5, 1), whole(2, 3)
+  integer, save, target :: column(5, 1), whole(2, 3)
   integer :: me, status
   integer(int64) :: number = 0
 
@@ -74,12 +74,12 @@ contains
 
   subroutine every_type()
     type(sheaf_layout) :: scalars, saved, loaded
-    integer(int64), target :: a
-    real(real32), target :: b
-    real(real64), target :: c
-    complex(real32), target :: d
-    complex(real64), target :: e
-    integer, target :: transposed(2, 3)
+    integer(int64), save, target :: a
+    real(real32), save, target :: b
+    real(real64), save, target :: c
+    complex(real32), save, target :: d
+    complex(real64), save, target :: e
+    integer, save, target :: transposed(2, 3)
     call scalars%add("int64", a)
     call scalars%add("float32", b)
     call scalars%add("float64", c)
@@ -112,7 +112,7 @@ contains
   ! Rank 1 makes each mistake alone.
   subroutine mistakes()
     type(sheaf_layout) :: layouts(8)
-    real(real32), target :: reals(2, 3)
+    real(real32), save, target :: reals(2, 3)
     character(len=*), parameter :: words(8) = [character(len=40) :: "is not contiguous", &
       "both shape and start", "one entry in halo for each axis", "start below 1", &
       "smaller than its halo", "u: float32(2, 3)", "w: int32(2, 3)", "has u: int32(2, 3)"]
@@ -139,8 +139,8 @@ contains
     type cell
       real(real64) :: t, q, levels(2)
     end type
-    type(cell), target :: cells(4)
-    complex(real64), target :: waves(4)
+    type(cell), save, target :: cells(4)
+    complex(real64), save, target :: waves(4)
     real(real64), pointer :: q(:)
     real(real64), allocatable, target :: unallocated(:), empty(:)
     type(sheaf_layout) :: refused(7), saved
@@ -180,7 +180,7 @@ contains
   ! What is on the heap is added within each call. All else serves any number.
   subroutine moving()
     type(fields) :: next
-    integer, target :: step
+    integer, save, target :: step
     type(sheaf_layout) :: layout, early
     integer(int64) :: newest
     integer :: rows

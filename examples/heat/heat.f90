@@ -30,7 +30,7 @@ program heat
   implicit none
 
   integer, parameter :: every = 10
-  real(real64), target :: x(cells(1)), y(cells(2)), z(cells(3)), time = 0
+  real(real64), save, target :: x(cells(1)), y(cells(2)), z(cells(3)), time = 0
   integer(int64), target :: step = 0
   integer(int64) :: last_step, newest = 0
   integer :: n(3), status

@@ -28,3 +28,4 @@ That never refuses a live variable. Memory that was freed and taken again, or a 
 **Still open.** Only glibc's allocator gives up all its free blocks in this way. Others are asked for one block of each size.
 In one run with tcmalloc that refused all the test's bad calls, of which 29 had got through without it.
 Nothing is claimed within 32 MiB of a limit on memory.
+Comparing glibc's headers before and after cannot replace the claims: a block that is merged with free neighbours on both sides keeps its header and all its bytes.

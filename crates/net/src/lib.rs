@@ -39,7 +39,7 @@ pub use host::{Backoff, Host, JoinHandle, Machine, Secret};
 pub use interface::Interface;
 pub use link::{Answer, Incoming, KeepAlive, Link, LinkError, Router, Service, serve};
 pub use mount::Mount;
-pub use own_memory::{is_readable, is_static_or_on_stack, stack_left};
+pub use own_memory::{is_on_stack, is_readable, is_static_or_on_stack, stack_left};
 pub use peer::Peer;
 pub use pipe::{Address, Bulk, Frame, Listener, MAX_BULK, MAX_HEAD, Pipe, Receiver, Sender};
 pub use shared::{SharedMemory, after_unsharing, before_sharing};

@@ -21,6 +21,11 @@ pub fn is_static_or_on_stack(address: usize) -> bool {
     is_in_a_live_frame(address) || is_static(address)
 }
 
+/// Whether `address` is in one of this thread's live frames. Its own static variables may lie beside those.
+pub fn is_on_stack(address: usize) -> bool {
+    is_in_a_live_frame(address) && !is_static(address)
+}
+
 fn is_in_a_live_frame(address: usize) -> bool {
     let Some(stack) = own_stack() else { return false };
     // Without a limit, the stack's bounds include room into which the heap grows.

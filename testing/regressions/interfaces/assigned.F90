@@ -5,11 +5,11 @@ program assigned
   use sheaf
   implicit none
 #ifdef PLAIN
-  real(real64), target :: t(40, 25)
+  real(real64), save, target :: t(40, 25)
 #else
   real(real64), allocatable, target :: t(:, :)
 #endif
-  real(real64), target :: stored(40, 25)
+  real(real64), save, target :: stored(40, 25)
   type(sheaf_job) :: job
   type(sheaf_layout) :: layout, check
   integer(int64) :: step, number

@@ -19,8 +19,8 @@ program complex_component
     complex(KIND) :: psi
     real(KIND) :: potential(REALS)
   end type
-  type(cell), target :: cells(n)
-  complex(KIND), target :: plain(n)
+  type(cell), save, target :: cells(n)
+  complex(KIND), save, target :: plain(n)
   type(sheaf_job) :: job
   type(sheaf_layout) :: layout, check
   integer :: i, saved, loaded, status, wrong

@@ -21,8 +21,8 @@ program polymorphic
   type, extends(cell) :: wet_cell
     real(real64) :: q
   end type
-  type(wet_cell), target :: air(1000)
-  real(real64), target :: stored(1000)
+  type(wet_cell), save, target :: air(1000)
+  real(real64), save, target :: stored(1000)
   type(sheaf_job) :: job
   type(sheaf_layout) :: layout, check
   integer :: i, saved, status

@@ -24,7 +24,7 @@ program gone
   end type
   type(cell), target :: cells(n)
   type(fields), target :: state, next, work(100)
-  real(real64), target :: stored(n)
+  real(real64), save, target :: stored(n)
   real(real64), save, target :: fixed(n)
   type(sheaf_job) :: job
   type(sheaf_layout) :: layout, check

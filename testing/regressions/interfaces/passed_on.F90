@@ -23,8 +23,8 @@ program passed_on
   type cell
     real(real64) :: t = 0, q = 0
   end type
-  type(cell), target :: cells(n)
-  real(real64), target :: stored(n), copy(n)
+  type(cell), save, target :: cells(n)
+  real(real64), save, target :: stored(n), copy(n)
   type(sheaf_job) :: job
   type(sheaf_layout) :: layout, check
   integer :: i, status

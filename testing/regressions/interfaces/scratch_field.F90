@@ -24,7 +24,7 @@ end module
 program model
   use fields
   implicit none
-  real(8), target :: stored(12000)
+  real(8), save, target :: stored(12000)
   type(sheaf_job) :: job
   type(sheaf_layout) :: layout, check
   integer :: status, ignored, i, n

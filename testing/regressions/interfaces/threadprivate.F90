@@ -10,7 +10,7 @@ program model
   use sheaf
   type(sheaf_job) :: job
   type(sheaf_layout) :: layout
-  real(8), target :: t(1000)
+  real(8), save, target :: t(1000)
   integer :: status, ignored
   !$omp parallel num_threads(2)
   work = 1

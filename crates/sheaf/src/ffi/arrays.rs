@@ -8,7 +8,7 @@ use std::ops::Range;
 use sheaf_core::arrays::{Block, MAX_AXES, Order};
 use sheaf_core::table::MAX_BUFFER;
 use sheaf_core::{Checkpoint, Piece, SheafError, Status};
-use sheaf_net::{find_freed, is_readable, is_static_or_on_stack};
+use sheaf_net::{find_freed, is_on_stack, is_readable, is_static_or_on_stack};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::convert::{element, exclusive, guarded, list, text, the_job};
@@ -308,6 +308,11 @@ extern "C" fn sheaf_memory_mark(array: Option<&CArray>) -> u64 {
     }
     // SAFETY: the bytes are mapped, and the header requires that no other thread frees them.
     xxh3_64(unsafe { std::slice::from_raw_parts(array.data.cast(), bytes) }).max(1)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn sheaf_is_on_stack(address: *const c_void) -> c_int {
+    is_on_stack(address.addr()).into()
 }
 
 #[unsafe(no_mangle)]
