@@ -15,6 +15,4 @@ Each growth adds a whole pad, which the check of the headroom does not count, an
 
 **Fix.** The claims of each size may touch 4 MiB, and take 16 MiB of addresses. In a heap with more free room than that, a freed variable can be missed.
 
-**Still open.** In a heap with hundreds of thousands of free blocks, a call takes a second or more longer.
-
 **Test.** `interfaces/fortran_claims_fill_a_padded_heap`, `interfaces/fortran_claims_touch_unused_pages` and `interfaces/fortran_claims_use_up_the_limit`.

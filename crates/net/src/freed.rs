@@ -8,6 +8,7 @@
 
 use std::ops::Range;
 use std::ptr::{self, NonNull};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use crate::headroom::leaves_headroom;
 
@@ -32,6 +33,8 @@ const MOST_CLAIMED: usize = 16 << 20;
 const PAGE: usize = 4 << 10;
 /// A heap grows once no free block fits. One growth alone may have been another thread's.
 const GROWTHS: usize = 3;
+/// glibc visits every free block for its figures. With more than these, that takes longer than the claims.
+const MOST_VISITED: i32 = 4096;
 
 /// The index of one of the `regions` that this thread has allocated and then freed, if any.
 pub fn find_freed(regions: &[Range<usize>]) -> Option<usize> {
@@ -65,11 +68,22 @@ pub fn find_freed(regions: &[Range<usize>]) -> Option<usize> {
     })
 }
 
-/// The heap's size, and how much of it is in use. Both wrap around, and count all threads.
-fn heap_figures() -> (i32, i32) {
-    // SAFETY: It only reads the allocator's state, under its locks.
-    let figures = unsafe { libc::mallinfo() };
-    (figures.arena, figures.uordblks)
+/// A figure that rises as the heap grows, and how much is in use. Both wrap around, and count all threads.
+///
+/// Once the heap has had many free blocks, there is only the end of the main thread's. Another thread
+/// then sees no growth, and claims all that it may.
+fn heap_figures() -> (i32, Option<i32>) {
+    static IS_FRAGMENTED: AtomicBool = AtomicBool::new(false);
+    if !IS_FRAGMENTED.load(Relaxed) {
+        // SAFETY: It only reads the allocator's state, under its locks.
+        let figures = unsafe { libc::mallinfo() };
+        if figures.ordblks.saturating_add(figures.smblks) <= MOST_VISITED {
+            return (figures.arena, Some(figures.uordblks));
+        }
+        IS_FRAGMENTED.store(true, Relaxed);
+    }
+    // SAFETY: With 0 it changes nothing.
+    (unsafe { libc::sbrk(0) }.addr() as i32, None)
 }
 
 /// The start of a claimed block. A list kept elsewhere could itself take the memory that is sought.
@@ -115,7 +129,7 @@ impl Claims {
         let mut growths = 0;
         let mut allowed = (MOST_TOUCHED / size.min(PAGE)).min(MOST_CLAIMED / size);
         while growths < GROWTHS && allowed > 0 {
-            // The figures take a walk over all free blocks, so a large heap gets large batches.
+            // The figures may take a walk over all free blocks, so a large heap gets large batches.
             let batch = (since_growth / 2).max(LEAST_BATCH);
             let count = batch.div_ceil(size).min(allowed);
             allowed -= count;
@@ -123,12 +137,12 @@ impl Claims {
                 return false;
             }
             let (heap_now, in_use_now) = heap_figures();
-            if in_use_now == in_use {
+            if in_use.is_some() && in_use_now == in_use {
                 // These are not the figures of the allocator that has served.
                 return false;
             }
             since_growth += batch;
-            if heap_now.wrapping_sub(heap) > 0 {
+            if in_use_now.is_some() == in_use.is_some() && heap_now.wrapping_sub(heap) > 0 {
                 growths += 1;
                 since_growth = 0;
             }
