@@ -1,7 +1,7 @@
 //! A real folder. Every system call runs on a blocking thread, closing a file included.
 //!
 //! Any file may be stuck for good. So only reads, and writes whose files cannot be given up, run on the
-//! few threads that other work shares and that the end of the process waits for.
+//! few threads that other work shares.
 
 mod data;
 mod names;

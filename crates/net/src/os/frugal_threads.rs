@@ -10,6 +10,7 @@ use std::hint::black_box;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 
@@ -86,17 +87,27 @@ impl FrugalThreads {
             catch_unwind(AssertUnwindSafe(work)).ok();
             state = self.state.lock();
             state.busy -= 1;
+            if state.is_stopped {
+                self.has_work.notify_all();
+            }
         }
     }
 
-    /// Waits for the work that has begun, and drops the rest.
-    pub fn stop(&self) {
+    /// Waits for the work that has begun, for no longer than any `patience`, and drops the rest.
+    pub fn stop(&self, patience: Option<Duration>) {
         let stopped = {
             let mut state = self.state.lock();
             let stopped = State { is_stopped: true, busy: state.busy, ..State::default() };
             std::mem::replace(&mut *state, stopped)
         };
         self.has_work.notify_all();
+        if let Some(patience) = patience {
+            let mut state = self.state.lock();
+            self.has_work.wait_while_for(&mut state, |state| state.busy > 0, patience);
+            if state.busy > 0 {
+                return;
+            }
+        }
         for thread in stopped.threads {
             thread.join().ok();
         }

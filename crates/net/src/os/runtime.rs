@@ -56,11 +56,13 @@ thread_local! {
     static BLOCKS_IN_PLACE: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Owns the threads. Dropping it stops every task, and waits for blocking work that has begun.
+/// Owns the threads. Dropping it stops every task, and waits for blocking work that has begun. Any call
+/// to a folder may be stuck for good, so it waits only briefly for those. Such work owns all that it touches.
 ///
 /// The threads block signals, and a program that is started from one inherits that.
 pub struct Runtime {
-    threads: Threads,
+    /// `None` only while it is dropped.
+    threads: Option<Threads>,
     shared: Arc<RuntimeState>,
 }
 
@@ -122,7 +124,11 @@ impl Runtime {
             frugal: Arc::default(),
             has_lacked_threads: AtomicBool::new(false),
         };
-        Self { threads, shared: Arc::new(shared) }
+        Self { threads: Some(threads), shared: Arc::new(shared) }
+    }
+
+    fn threads(&self) -> &Threads {
+        self.threads.as_ref().expect("the runtime has not been dropped")
     }
 
     /// The machine. Any thread may use it.
@@ -136,7 +142,7 @@ impl Runtime {
     }
 
     fn machine(&self, may_widen: bool) -> Host {
-        let handle = self.threads.handle().clone();
+        let handle = self.threads().handle().clone();
         let (shared, credentials) = (self.shared.clone(), Credentials::new(&self.shared.site));
         Host::new(Arc::new(Os {
             handle,
@@ -152,7 +158,7 @@ impl Runtime {
     pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
         occupy_standard_descriptors();
         let _masked = MaskedTraps::begin();
-        self.threads.block_on(future)
+        self.threads().block_on(future)
     }
 }
 
@@ -161,12 +167,19 @@ impl Drop for Runtime {
         *self.shared.stopped.write() = true;
         let wide = self.shared.wide.lock().take();
         let spread = self.shared.spread_threads.lock().take();
-        drop((wide, spread));
+        let patience = self.shared.mount.as_ref().map(|_| timeouts::FOLDER_LATE_CALL);
+        let stop = |threads: Option<Threads>| match (threads, patience) {
+            (Some(threads), Some(patience)) => threads.shutdown_timeout(patience),
+            (threads, _) => drop(threads),
+        };
+        stop(wide);
+        stop(spread);
         let abandonable = self.shared.abandonable.lock().take();
         if let Some(threads) = abandonable {
             threads.shutdown_timeout(timeouts::FOLDER_LATE_CALL);
         }
-        self.shared.frugal.stop();
+        self.shared.frugal.stop(patience);
+        stop(self.threads.take());
     }
 }
 
