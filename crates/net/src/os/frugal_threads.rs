@@ -4,6 +4,9 @@
 //! would use up the [headroom](crate::headroom), and a thread that then gets no heap aborts the
 //! process. Here a further thread starts only if there is ample room, and work otherwise waits its
 //! turn. The threads stay, since there may be no room to start them again.
+//!
+//! All of them may be stuck in a folder for good. So if work has waited long and none has ended, another
+//! starts, which needs only a stack.
 
 use std::collections::VecDeque;
 use std::hint::black_box;
@@ -13,9 +16,10 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
+use sheaf_core::timeouts::{FOLDER_FIRST_LATE_CALL, FOLDER_LATE_CALL, FOLDER_LATE_CALL_CHECK};
 
-use super::{block_signals, thread_builder};
-use crate::headroom::{has_ample_room, has_room_for_thread, thread_size};
+use super::{block_signals, stack_size, sys, thread_builder};
+use crate::headroom::{has_ample_room, has_room_for_thread, leaves_headroom, thread_size};
 
 pub type Work = Box<dyn FnOnce() + Send>;
 
@@ -31,6 +35,9 @@ struct State {
     queue: VecDeque<Work>,
     threads: Vec<JoinHandle<()>>,
     busy: usize,
+    /// For how long the watcher has seen no thread take work.
+    standstill: Duration,
+    is_watched: bool,
     is_stopped: bool,
 }
 
@@ -62,6 +69,38 @@ impl FrugalThreads {
         Ok(())
     }
 
+    /// Whether work has to wait its turn, and the caller must now [watch](Self::watch) it.
+    pub fn takes_a_watcher(&self) -> bool {
+        let mut state = self.state.lock();
+        let has_to_wait = state.busy + state.queue.len() > state.threads.len();
+        has_to_wait && !std::mem::replace(&mut state.is_watched, true)
+    }
+
+    /// Until no work waits, starts a thread whenever all seem stuck, up to `most` in all.
+    pub async fn watch(self: Arc<Self>, most: usize) {
+        loop {
+            tokio::time::sleep(FOLDER_LATE_CALL_CHECK).await;
+            let mut state = self.state.lock();
+            if state.queue.is_empty() {
+                state.is_watched = false;
+                return;
+            }
+            state.standstill += FOLDER_LATE_CALL_CHECK;
+            let has_room = match state.standstill {
+                // Near the limit, a call that is only slow must not cost the room of a buffer.
+                long if long >= FOLDER_FIRST_LATE_CALL => leaves_headroom(stack_size()).is_ok(),
+                // What waits here must not itself pass for late.
+                short => short >= FOLDER_LATE_CALL / 2 && has_ample_room(stack_size()),
+            };
+            if has_room && state.busy == state.threads.len() && state.busy < most {
+                if !has_ample_room(state.busy * thread_size()) {
+                    sys::make_no_more_heaps();
+                }
+                state.threads.extend(self.start_thread());
+            }
+        }
+    }
+
     /// Returns once the thread has its heap, so that the next is judged by the room that is left.
     fn start_thread(self: &Arc<Self>) -> Option<JoinHandle<()>> {
         let (started, has_started) = mpsc::sync_channel(1);
@@ -83,6 +122,7 @@ impl FrugalThreads {
                 continue;
             };
             state.busy += 1;
+            state.standstill = Duration::ZERO;
             drop(state);
             catch_unwind(AssertUnwindSafe(work)).ok();
             state = self.state.lock();

@@ -233,6 +233,16 @@ impl Os {
     }
 
     /// Gives `work` back if there is no thread for it.
+    fn offer_to_frugal(&self, work: Work) -> Option<Work> {
+        let frugal = &self.shared.frugal;
+        let left = frugal.run(work, MAX_BLOCKING_THREADS).err();
+        if self.shared.mount.is_some() && frugal.takes_a_watcher() {
+            self.handle.spawn(frugal.clone().watch(most_abandonable_threads()));
+        }
+        left
+    }
+
+    /// Gives `work` back if there is no thread for it.
     fn offer_to_tokio(&self, work: Work) -> Option<Work> {
         self.offer_to(self.threads(), work)
     }
@@ -337,7 +347,7 @@ impl Machine for Os {
             return work();
         }
         let left = match has_limit() || self.shared.has_lacked_threads.load(Relaxed) {
-            true => self.shared.frugal.run(work, MAX_BLOCKING_THREADS).err(),
+            true => self.offer_to_frugal(work),
             false => self.offer_to_tokio(work),
         };
         // The system will start no thread. This holds up the caller's other tasks, but ends no job.
