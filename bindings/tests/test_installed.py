@@ -32,8 +32,8 @@ class Installed(ClusterTest):
     def test_a_save_with_a_full_heap_does_not_end_the_process(self):
         self.succeeds(f"cc {REPOSITORY}/bindings/tests/full_heap.c -I{PREFIX}/include {PREFIX}/lib/libsheaf.so")
         said = self.succeeds(f"LD_LIBRARY_PATH={PREFIX}/lib sheaf run -n 4 -- ./a.out")
-        # OK, NO_MEMORY, or UNAVAILABLE, which is still open in journal/bugs/small-allocation-aborts.md.
-        self.assertIn(said, [f"{status} 0\n" * 4 for status in (0, 10, 5)])
+        # OK or NO_MEMORY.
+        self.assertIn(said, [f"{status} 0\n" * 4 for status in (0, 10)])
 
     def test_symbols_lie_beside_each_file_and_not_in_it(self):
         for file in PREFIX / "bin/sheaf", PREFIX / "lib/libsheaf.so.0", PREFIX / "lib/libsheaf_mpiio_mpich.so":

@@ -13,5 +13,3 @@
 **Cost.** 2 MiB of addresses. `dlclose` no longer unloads the library.
 
 **Still open.** A call that needs more than the reserve is aborted. What Cargo links has none: Python's module, Rust programs, and a checkout's `libsheaf.so`.
-In 3 runs of 500 the save gave `SHEAF_UNAVAILABLE` on all ranks, where promise 27 asks for `SHEAF_NO_MEMORY`. The test allows that.
-The message was not kept. The likely cause is an `ENOMEM` from glibc's `opendir`, which has no reserve, and which `file_errors.rs` takes for the file system's.

@@ -20,7 +20,7 @@ use rustix::fs::{self, AtFlags, OFlags, RenameFlags, StatxFlags};
 use rustix::io::Errno;
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
-use sheaf_net::{Buffer, Host};
+use sheaf_net::{Buffer, Host, ensure_room};
 
 use crate::data::file_io::FileIo;
 use crate::data::write_turn::{Turn, wait_for_turn};
@@ -107,7 +107,7 @@ impl OsFolder {
             return self.in_own(path, work).await;
         };
         let from = self.from.clone().ok_or(ErrorKind::NotFound)?;
-        let work = move || work(&from.open()?, &rest);
+        let work = move || work(&from.open()?, &rest).map_err(name_own_shortage);
         wait_for(&self.host, &self.full_path(path), work).await
     }
 
@@ -124,10 +124,21 @@ impl OsFolder {
         let work = move || {
             // A descriptor that was kept would outlive a remount, and be of no use afterwards.
             let result = Dir::open(&root).and_then(|dir| work(&dir, &owned_path));
-            mount_check.check_absence(&root, &root.join(owned_path), result)
+            mount_check
+                .check_absence(&root, &root.join(owned_path), result)
+                .map_err(name_own_shortage)
         };
         wait_for(&self.host, &self.full_path(path), work).await
     }
+}
+
+/// The C library allocates for some calls, such as a listing, and reports a failure as the kernel would
+/// its own shortage. In a process that is at its limit on memory, the shortage is that of the process.
+fn name_own_shortage(error: io::Error) -> io::Error {
+    if Errno::from_io_error(&error) == Some(Errno::NOMEM) && ensure_room(Buffer::LARGE).is_err() {
+        return ErrorKind::OutOfMemory.into();
+    }
+    error
 }
 
 /// Writes and syncs the `file` that has just been created at `path`.

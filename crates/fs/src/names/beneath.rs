@@ -4,8 +4,10 @@
 //! delete whatever its own user can. Looking first would not help, since the link can come between
 //! the look and the use. So every path is resolved from a descriptor, by calls that refuse links.
 
+use std::ffi::CStr;
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind};
+use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -112,11 +114,27 @@ impl Dir {
 
     pub fn list(&self, path: &str) -> io::Result<Vec<Entry>> {
         let mut entries = Vec::new();
-        for entry in fs::Dir::new(self.open_dir(path)?)? {
-            let entry = entry?;
-            let name = entry.file_name().to_string_lossy().into_owned();
+        let mut note = |name: &CStr, inode, file_type| {
+            let name = name.to_string_lossy().into_owned();
             if name != "." && name != ".." {
-                entries.push(Entry { name, inode: entry.ino(), file_type: entry.file_type() });
+                entries.push(Entry { name, inode, file_type });
+            }
+        };
+        match fs::Dir::new(self.open_dir(path)?) {
+            // The C library takes its buffer from the heap, which may be full.
+            Err(Errno::NOMEM) => {
+                let mut buffer = [MaybeUninit::uninit(); 4096];
+                let mut dir = fs::RawDir::new(self.open_dir(path)?, &mut buffer);
+                while let Some(entry) = dir.next() {
+                    let entry = entry?;
+                    note(entry.file_name(), entry.ino(), entry.file_type());
+                }
+            }
+            dir => {
+                for entry in dir? {
+                    let entry = entry?;
+                    note(entry.file_name(), entry.ino(), entry.file_type());
+                }
             }
         }
         Ok(entries)
