@@ -10,7 +10,7 @@
 That is so even if they give one process the same numbers, since rank 0 of the first launch and rank 1 of the second would otherwise meet.
 To put both launches into the name lost: the ranks of one would still share the outer's number.
 
-An MPI launcher beside a batch system's is still taken for the inner. That is everyday use, also in containers.
+An MPI launcher beside a batch system's is still taken for the inner. That is everyday use, also in containers. [Some steps of `srun`](hidden-srun-got-the-outer-numbers.md) are an exception.
 
 **Test.** `interfaces/launches_whose_ancestors_are_hidden_mix`.
 
