@@ -1,4 +1,5 @@
-/* Saves when malloc has nothing left, and again when it has. Prints both statuses. */
+/* Saves when malloc has nothing left, and again when it has. Prints both statuses.
+ * With -DCELLS=N it saves that many, and has saved them before, so that the library has kept its buffers. */
 #include <sheaf.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -20,6 +21,12 @@ int main(void) {
     struct rlimit before;
     if (sheaf_join(&job) || getrlimit(RLIMIT_DATA, &before))
         return 1;
+#ifdef CELLS
+    static double cells[CELLS];
+    array = (sheaf_array){.name = "cells", .data = cells, .type = SHEAF_FLOAT64, .axes = 1, .replicated = 1, .shape = {CELLS}};
+    if (sheaf_save(job, "before", 1, &array, 1))
+        return 1;
+#endif
     /* The limit comes after the join, so no headroom has been set aside. */
     if (setrlimit(RLIMIT_DATA, &(struct rlimit){1 << 20, before.rlim_max}))
         return 1;

@@ -52,3 +52,10 @@ class Installed(ClusterTest):
         self.succeeds(f"mpicc.mpich {client} $(pkg-config --cflags --libs hdf5-mpich) -o model")
         self.succeeds(f"{load} && mpiexec.mpich -n 2 env LD_PRELOAD=libsheaf_mpiio_mpich.so ./model sheaf:ocean.h5")
         self.succeeds(f"{load} && sheaf export ocean.h5 exported.h5 && h5ls exported.h5")
+
+
+class InstalledOnServers(ClusterTest):
+    def test_a_full_heap_has_room_to_encrypt(self):
+        self.succeeds(f"cc -DCELLS=200000 {REPOSITORY}/bindings/tests/full_heap.c -I{PREFIX}/include {PREFIX}/lib/libsheaf.so")
+        said = self.succeeds(f"LD_LIBRARY_PATH={PREFIX}/lib ./a.out")
+        self.assertIn(said, ["0 0\n", "10 0\n"])

@@ -72,7 +72,8 @@ impl<S: AsyncRead + Unpin + Send, U: Decrypt> FrameReader<S, U> {
     }
 
     async fn read_encrypted(&mut self, into: &mut [u8]) -> io::Result<()> {
-        if into.len() > MAX_RECORD {
+        let more = LONG_READ_AHEAD.saturating_sub(self.intake.buffer.len());
+        if into.len() > MAX_RECORD && self.intake.buffer.try_reserve_exact(more).is_ok() {
             self.intake.grow(LONG_READ_AHEAD);
         }
         let mut filled = self.tls.take(into);
@@ -156,6 +157,7 @@ struct ReadAhead<S> {
 
 impl<S: AsyncRead + Unpin> ReadAhead<S> {
     fn grow(&mut self, length: usize) {
+        self.buffer.reserve_exact(length.saturating_sub(self.buffer.len()));
         self.buffer.resize(self.buffer.len().max(length), 0);
     }
 

@@ -13,6 +13,8 @@ use crate::{Frame, Sender};
 
 /// The most bytes that are encrypted before they are written. Their copy is charged to no budget.
 const BURST: usize = 64 << 10;
+/// What one record of TLS carries. Each has a block of its own, so small that a full heap's reserve serves it.
+const RECORD: usize = 16 << 10;
 
 /// A stretch of the bytes to send.
 enum Chunk {
@@ -64,13 +66,14 @@ impl FrameWriter {
     }
 }
 
-/// Takes the bytes to encrypt from the front of `parts` for as long as there is `room`, which it uses up.
+/// Takes the bytes for one record from the front of `parts` for as long as there is `room`, which it uses up.
 fn take_plaintext(parts: &mut VecDeque<Chunk>, room: &mut usize) -> Vec<Bytes> {
     let mut secrets = Vec::new();
-    while *room > 0
+    let kept = room.saturating_sub(RECORD);
+    while *room > kept
         && let Some(Chunk::Secret(bytes)) = parts.front_mut()
     {
-        let length = bytes.len().min(*room);
+        let length = bytes.len().min(*room - kept);
         *room -= length;
         secrets.push(bytes.split_to(length));
         if bytes.is_empty() {
