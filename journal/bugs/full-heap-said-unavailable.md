@@ -4,7 +4,7 @@
 
 **Found by.** The test of [the reserve for small allocations](small-allocation-aborts.md).
 
-**Cause.** glibc allocates as it lists a directory, and has no reserve. Its `ENOMEM` passed for the kernel's, which may pass and is tried again.
+**Cause.** glibc allocates as it lists a directory or resolves a path, and has no reserve. Its `ENOMEM` passed for the kernel's, which may pass and is tried again.
 
 **Fix.** A listing then reads into a buffer on the stack. Without that, 6 saves in 10 gave `SHEAF_NO_MEMORY`, which had succeeded at a later try.
 In a process that is within the headroom of its limit, any other `ENOMEM` of a folder's is the process's own shortage (`name_own_shortage` in crates/fs/src/folder/mod.rs).
