@@ -14,3 +14,4 @@
 
 **Still open.** A step of one task, or beside `mpiexec` one with a task on each node, is still taken for the outer. That is how `mpiexec` starts its daemons under Slurm,
 and no variable shows the order. A refusal would stop every such job in a container.
+So is a step whose container was not handed `SLURM_STEP_NUM_NODES`.

@@ -37,9 +37,10 @@ impl JobLauncher<'_> {
         (self.is_parent_of_its_ranks(believed) && self.has_numbered(slurm)).then_some(())?;
         let place = slurm.place(self.variable);
         let tasks = place.1.filter(|tasks| *tasks > 1)?;
+        // `srun` always sets this. Without it, a script has handed on only some numbers.
+        let nodes: u32 = (self.variable)("SLURM_STEP_NUM_NODES")?.parse().ok()?;
         // MPI's launchers start their daemons in such a step.
-        let nodes = (self.variable)("SLURM_STEP_NUM_NODES").and_then(|it| it.parse().ok());
-        let has_one_task_a_node = believed.kind != Kind::SheafRun && nodes == Some(tasks);
+        let has_one_task_a_node = believed.kind != Kind::SheafRun && nodes == tasks;
         // A script may repeat the numbers of `srun` in the variables of Open MPI.
         let is_repeated = believed.kind == Kind::OpenMpi
             && believed.place(self.variable) == place
@@ -194,22 +195,26 @@ mod tests {
         for pair in [[SHEAF, OPEN_MPI], [OPEN_MPI, TORCHRUN], [SRUN, TORCHRUN]] {
             assert_eq!(launched(&[&pair.join(" ")]), Err(Status::Invalid), "{pair:?}");
         }
+        assert_eq!(launched(&[&[SRUN, OPEN_MPI].join(" ")]), launched(&[OPEN_MPI]));
     }
 
     #[test]
     fn a_step_in_an_unknown_order_passes_only_for_that_of_mpis_daemons() {
         let with_step = |launcher, step| launched(&[&[SRUN, step, launcher].join(" ")]);
         for launcher in [SHEAF, OPEN_MPI, &format!("{PMI} MPI_LOCALNRANKS=2")] {
-            for step in ["A=1", "SLURM_STEP_NUM_NODES=2"] {
+            for step in ["SLURM_STEP_NUM_NODES=1", "SLURM_STEP_NUM_NODES=2"] {
                 assert_eq!(launched(&[&[SRUN, step, launcher].join(" ")]), Err(Status::Invalid));
             }
         }
         assert_eq!(with_step(SHEAF, "SLURM_STEP_NUM_NODES=4"), Err(Status::Invalid));
         assert_eq!(with_step(OPEN_MPI, "SLURM_STEP_NUM_NODES=4"), launched(&[OPEN_MPI]));
-        assert_eq!(with_step(OPEN_MPI, "SLURM_STEP_NUM_TASKS=1"), launched(&[OPEN_MPI]));
+        assert_eq!(
+            with_step(OPEN_MPI, "SLURM_STEP_NUM_TASKS=1 SLURM_STEP_NUM_NODES=1"),
+            launched(&[OPEN_MPI])
+        );
         let repeated =
             "OMPI_COMM_WORLD_RANK=2 OMPI_COMM_WORLD_SIZE=4 PMIX_NAMESPACE=slurm.pmix.7.0";
-        assert_eq!(with_step(repeated, "A=1"), launched(&[repeated]));
+        assert_eq!(with_step(repeated, "SLURM_STEP_NUM_NODES=1"), launched(&[repeated]));
     }
 
     #[test]
