@@ -16,6 +16,7 @@ The bytes stay as `FILE.incomplete` or as a draft, and the job says so. Ranks th
 | put off the commit until the exit | the program may copy the file next, or be killed hours later. No rank could then commit for all |
 
 **Test.** `stored/h5close_before_a_failing_exit_commits_half_a_save`, `stored/save_left_to_h5close_is_taken_back_whole`.
+`stored/h5close_commits_half_a_save_that_is_not_taken_back` shows what remains, and is expected to fail.
 
 **Cost.** A whole save that was left to `H5close` is set aside too, if the job fails before its next open. Nothing tells the two apart.
 
