@@ -37,3 +37,4 @@ Beside [an idle handle](idle-handle-discards-whole-saves.md), the restart's comm
 Its tests are `paths/crash_of_a_file_that_is_left_to_mpi_goes_untold` and `paths/crash_without_a_name_service_tears_the_file`. It has not run on real NFS.
 It costs a copy by one rank for each such save, whose close now syncs, and fails after a failed write. Where a full disk shows only at the sync, the copy's room can fail a save.
 There is still no guard if the directory cannot be written, the ranks reach the file by different links or disks, or neither MPI nor the launcher names the job.
+`paths/crash_tears_a_file_in_a_closed_directory` and `paths/crash_of_a_job_without_any_name_tears_the_file` show the first and the last, and are expected to fail.
