@@ -11,6 +11,7 @@
 **What remains.** A copy learns that a change is durable with the next change, or within about two seconds. If all servers stop sooner after the only save that the old disks lack, an earlier change of its job usually
 shows the loss. If the cluster was recovered between the two sets of disks, nothing says which recovery was the later, and the real disks still yield. They delete nothing.
 
-**Test.** `servers/real_disks_yield_to_old_ones_in_turn`.
+**Test.** `servers/real_disks_yield_to_old_ones_in_turn`. `servers/real_disks_yield_to_ones_from_before_a_recovery` has the recovery in between, and is expected to fail.
+In it one old server starts late, so that the old disks begin a later generation than the recovery's.
 
 **Cost.** One more field in a copy's records. A backup that is put back with its catalog, on all servers but one, now needs the `sheaf recover` that the guide asks for.
