@@ -8,7 +8,7 @@
 
 **Fix.** The hub keeps a spare descriptor. It gives that up for a connection that it cannot accept otherwise, and takes it again afterwards.
 
-**Test.** `stored/barrier_waits_for_a_rank_without_descriptors`.
+**Test.** `stored/barrier_waits_for_a_rank_without_descriptors`. `stored/barrier_waits_for_a_rank_whose_spare_descriptor_is_taken` shows what remains, and is expected to fail.
 
 **Cost.** One descriptor in each process that has a hub.
 
