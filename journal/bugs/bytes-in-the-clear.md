@@ -11,5 +11,6 @@ Between the ranks of the MPI-IO layer it moved the shared pointer, which left a 
 Whoever can read MPI's messages learns that key, and has the program's data anyway.
 
 **Test.** `servers/checkpoint_bytes_cross_the_network_in_the_clear`, `folder/bytes_cross_between_nodes_in_the_clear`, `interfaces/bytes_that_are_changed_on_the_wire_are_saved` and `stored/hub_talks_in_the_clear_between_machines`.
+`servers/earlier_builds_cluster_file_sends_bytes_in_the_clear` shows an upgraded cluster, and is expected to fail.
 
 **Cost.** [Processor time](../transport.md#sealed-by-default), and a handshake for each connection to a hub. Earlier builds wrote `encrypt = false` into every new cluster file, so an operator must remove that line.
