@@ -1,0 +1,17 @@
+# Healthy saves do not fit in the guide's room
+
+**Showed.** Each of 40 servers had the room that `docs/deploy.md` asks for, and nothing failed. After two to fourteen saves of one file, the next got `SHEAF_NO_SPACE`,
+and so did all that followed. It showed with checkpoints of 0.5 to 2.4 GB. With a twentieth more room, or a tenth, all were saved.
+With one of 10, 11 or 20 servers dead, the first or second save after the repair fails too, and a save of two minutes can fail if a server dies early in it.
+
+**Promise.** Rows 33 and 135, and row 19 with a dead server.
+
+**Found by.** A tester of long saves on tight disks.
+
+**Cause.** `Placement` goes by a server's pace, and learns of its room only from a refusal. Shares are uneven, from 17 to 32 MiB around a mean of 23.
+The room that is left at the end of a save is thus on fewer servers than a group has stripes. The task fails, and narrower groups need more room than there is.
+The guide's only slack is one server's share, which is less the more servers there are, and nothing once a server is dead. It leaves out indexes and short groups.
+
+**Fix.** None yet. Either placement favours servers with room, or the guide asks for a tenth more. Its 53 GB for Cirrus-9 is below its own rule, which gives 53.2.
+
+**Test.** `servers/healthy_saves_do_not_fit_in_the_guides_room`.
