@@ -96,7 +96,7 @@ fn maintenance_with_the_old_file_deletes_nothing_and_leaves_repair_to_another() 
     current.revive(&others).unwrap();
 
     eventually("the lost server is rebuilt", || rig.degraded_bytes() == 0);
-    mentions(&log(), &["leaving maintenance to others"]);
+    eventually("it steps aside", || log().contains("leaving maintenance to others"));
     rig.expect("kept", &image);
     succeeds(&mut rig.sheaf("verify kept"));
 }
