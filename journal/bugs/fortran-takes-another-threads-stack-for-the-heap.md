@@ -8,6 +8,6 @@
 
 **Cause.** `sheaf_memory_mark` counts all as heap that is neither static nor on the calling thread's stack.
 
-**Fix.** None yet.
+**Fix.** Nothing on a stack may now be added outside `add_fields`, so every thread is refused alike, and the message names the stack. The save succeeds once the variable has `save`.
 
-**Test.** `interfaces/fortran_takes_another_threads_stack_for_the_heap`.
+**Test.** `interfaces/fortran_takes_another_threads_stack_for_the_heap`. Its first form asked that the save succeed, as the guide then said.

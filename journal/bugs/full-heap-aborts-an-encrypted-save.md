@@ -8,6 +8,6 @@
 
 **Fix.** Each record of 16 KiB has its own block, and four still go in one system call. The reader does without its long read-ahead if there is no room.
 
-**Test.** `test_a_full_heap_has_room_to_encrypt` in `bindings/tests/test_installed.py`.
+**Test.** `test_a_full_heap_has_room_to_encrypt` in `bindings/tests/test_installed.py`. `stored/encrypted_save_with_a_full_heap_aborts_the_job` shows it through MPI-IO.
 
 **Cost.** Four allocations for each 64 KiB that is encrypted, in place of one.
