@@ -182,6 +182,53 @@ A save is the median that `sheaf bench -n 16 --nodes 4` gives, of 4 large saves 
 Where disks are the limit, a save on servers takes twice as long: a tester's paced save with 120 s of writes took 256 to 318 s, which is past the four minutes that the first user has.
 Only the fixes together were timed, on one machine. MPI-IO was not, nor its read-back on Lustre, nor the copy of a path that is left to MPI.
 
+## From 58ee616e to a1261130
+
+The two took turns on one idle machine of 32 cores, three runs each, built with `make`. No run is left out, and there was none to warm up. The disk grew slower as the runs went on.
+
+| `sheaf bench -n 16 --nodes 4`, seconds | 58ee616e | a1261130 | |
+| --- | --- | --- | --- |
+| save of 2 GB, on 10 servers | 0.84, 1.03, 1.08 | 1.53, 1.64, 1.67 | **60% longer** |
+| save of 2 GB, `segments` | 0.64, 0.85, 0.81 | 0.78, 0.80, 0.85 | within the noise |
+| save of 2 GB, `flat` | 0.79, 0.92, 1.02 | 0.87, 0.88, 1.02 | within the noise |
+| its restart, on servers | 0.67, 0.64, 0.66 | 0.71, 0.83, 0.77 | 18% longer |
+| its restart, `segments` | 0.61, 0.81, 0.75 | 0.71, 0.69, 0.76 | within the noise |
+| its restart, `flat` | 0.59, 0.55, 0.60 | 0.55, 0.57, 0.58 | within the noise |
+| save of 8 MB, on servers | 0.031, 0.032, 0.034 | 0.038, 0.038, 0.044 | 19% longer |
+| save of 8 MB, `segments` | 0.023, 0.019, 0.027 | 0.022, 0.022, 0.027 | within the noise |
+| save of 8 MB, `flat` | 0.031, 0.027, 0.036 | 0.029, 0.029, 0.037 | within the noise |
+| its restart, on servers | 0.034, 0.033, 0.037 | 0.039, 0.039, 0.043 | 15% longer |
+| its restart, `segments` | 0.016, 0.017, 0.016 | 0.019, 0.019, 0.025 | 19% longer |
+| its restart, `flat` | 0.018, 0.015, 0.017 | 0.018, 0.019, 0.023 | 12% longer |
+
+A save is the median of 4 large saves or 40 small ones.
+
+| `large-node`, bound ranks, GB/s | 58ee616e | a1261130 | |
+| --- | --- | --- | --- |
+| a file for each rank, in the case `segments`: write | 22.0, 21.8, 22.3 | 21.8, 20.6, 21.6 | |
+| read | 16.8, 16.7, 16.4 | 16.2, 17.0, 16.7 | |
+| `segments`: save | 17.7, 15.6, 17.0 | 16.5, 16.3, 16.1 | within the noise |
+| restart | 14.3, 14.1, 13.9 | 14.8, 15.0, 13.7 | within the noise |
+| `flat`: save | 2.0, 2.0, 1.8 | 2.0, 1.9, 1.8 | the same |
+| restart | 7.4, 7.2, 7.2 | 7.4, 7.2, 7.4 | the same |
+| servers: save | 7.2, 7.1, 7.0 | 4.3, 4.3, 4.2 | **66% longer** |
+| restart | 9.1, 8.7, 8.6 | 7.2, 6.9, 7.1 | 22% longer |
+
+| `peers`, seconds | 58ee616e | a1261130 | ADIOS2, beside a1261130 |
+| --- | --- | --- | --- |
+| 4 GB in memory: first save | 0.23, 0.19, 0.19 | 0.19, 0.21, 0.19 | 0.27, 0.26, 0.27 |
+| later save | 0.19, 0.18, 0.18 | **0.62, 0.66, 0.64** | 0.28, 0.26, 0.27 |
+| restart | 0.26, 0.25, 0.24 | 0.11, 0.12, 0.12 | 0.29, 0.27, 0.29 |
+| on another grid | 0.60, 0.60, 0.57 | 0.64, 0.57, 0.63 | 0.59, 0.65, 0.63 |
+| 4 GB on one disk: first save | 0.98, 1.65, 1.65 | 1.50, 1.64, 1.75 | 1.46, 1.61, 1.54 |
+| later save | 1.06, 1.60, 1.55 | **3.34, 3.75, 3.80** | 1.14, 1.79, 1.80 |
+| restart | 1.29, 1.32, 1.25 | 1.30, 1.33, 1.43 | 1.10, 1.03, 1.07 |
+| on another grid | 1.77, 1.88, 1.86 | 1.82, 1.69, 1.83 | 1.34, 1.30, 1.32 |
+| 400 variables in memory: first save | 0.029, 0.027, 0.022 | 0.032, 0.029, 0.029 | 0.016, 0.020, 0.016 |
+| later save | 0.016, 0.017, 0.015 | **0.035, 0.033, 0.043** | 0.012, 0.011, 0.012 |
+
+`peers` keeps one checkpoint, so the likely cause of its slower later saves is the read-back. That ends Sheaf's lead over ADIOS2 there. The quicker restart in memory was not traced.
+
 ## Costs that testers saw in single fixes
 
 These are single runs on a loaded machine.
