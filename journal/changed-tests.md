@@ -530,7 +530,29 @@ The model's `Crawl` still has at most two aggregators, where it had three before
 | `paused_rank_gets_another_status_from_a_refused_join` | it missed once, when no try's pause was valid, as happens if the paused rank leads its node. It now goes on past four tries until one is. Its verdict is the same | as strict |
 | `servers_cut_off_from_the_catalog_fail_an_independent_write`, again | the cut lasts until the job has ended, and not 50 s, which was just the time of the refusal. It is `always` again | stricter |
 | the tests of `out_of_touch.rs` | rewritten for the new rule. A second reader missed the check of `shuns_most`, which is back | another rule |
-| `catalog_away.rs`, which is new | after it failed, it asks for one group and at most one server with hedges, in place of exactly nine stripes. Two readers ask for a bound on the total, which it lacks | **looser** than its first draft |
-| `test_a_save_with_a_full_heap_does_not_end_the_process`, which is new | after it failed in 3 runs of 100, it also allows `UNAVAILABLE`, which is an open bug | **looser** than its first draft |
-| `one_bad_block.c` | a second reader found that it spoils every large write, where its first version spoilt six. A read-back that only sampled would pass | **looser** for detection, stricter for recovery |
+| `catalog_away.rs`, which is new | after it failed, it asks for one group and at most one server with hedges, in place of exactly nine stripes. It now bounds the total too: 11 stripes for a group, and the guide's sizing for ten | **looser** than its first draft, by two hedges that no promise forbids |
+| `test_a_save_with_a_full_heap_does_not_end_the_process`, which is new | after it failed in 3 runs of 100, it also allowed `UNAVAILABLE`. That bug is fixed, and the excuse has gone | as strict as its first draft |
+| `one_bad_block.c` | it spoilt every large write, where its first version spoilt six, so a read-back that only sampled would have passed. `rot_during_a_save_is_confirmed` now has both cases | stricter |
 | `known.rs`, again | the hang of `stuck-long-tasks` has moved from seed 0 to seed 6, and `crawling` 111 must hold | as strict |
+
+## With late aborts, error handlers and static Fortran variables
+
+The reader ran the scripts of aborts, handlers and the repeated write, and had the Fortran programs print why they were refused. The rest was only read.
+
+| test | change | verdict of the second reader |
+| --- | --- | --- |
+| `only_what_hdf5_and_netcdf_give_up_is_dropped` | a late abort of a new file must leave the previous version, where it had to commit. The reader added the case with no previous version | reversed, as row 143 asks, and stricter. On an ordinary path this goes against row 50, which is said to yield only to row 90 |
+| `pnetcdf_abort_removes_every_checkpoint` | its late abort is a close. `late_abort_replaces_the_last_save` has late aborts, but only on two ranks | reversed likewise, and otherwise as strict |
+| `failed_sync_handler.cc` | the close after a failed sync may throw, as row 49 and the guide ask. It could also succeed, so the reader made it fail on every rank | stricter |
+| `close_fails_after_a_repeated_write_beside_a_nonblocking_collective` | the old fault hit the nonblocking write, which nothing repeated. That is now one of four cases that must fail. Two must succeed, and fail without the fix | stricter |
+| `layer_hides_a_librarys_printf`, `polling_a_list_of_requests_never_ends` | more arguments; a second MPICH | stricter |
+| `failed_keep_drops_checkpoints`, `up_on_real_hosts_formats_the_catalog`, `job_that_outlives_a_key_waits_for_ever` | more cases, and fewer outcomes pass | stricter |
+| `launcher/nesting.rs`, `settings.rs` | one new test. An assertion that went with 0c0558d5 is back, and `settings.rs` is unchanged | stricter |
+| the Fortran scripts, `interface.f90`, `coupled.f90` | variables have `save`. Components are still refused for their gaps, moved fields for the heap, and locals of `add_fields` for having ended. The copy in `gone.F90` is refused by the new rule, which is its fix | as strict. A stack variable that is added once need no longer be saved, on purpose |
+| `idle_connections_fail_a_save` | moved to `crowd.py`, with the same numbers and verdict | as strict |
+| `model/tests/refusing.rs` | two more faults and one more bug. The deadline may refuse under any fault, as in the coordinator | as strict for the promise. The deadline could hide a broken shorter limit |
+| `kit.py` | a hang is a bug, and no miss. It keeps logs, and signals no process that only has a dead one's id | stricter |
+| the kit's `fixture` | a script whose fixture could not be made is not run | **looser** on such a machine |
+| `sim/tests/common/mod.rs` | a listed seed must fail in its listed way, and `holds_but_for` takes only one kind of failure | **looser** by the two seeds in `known.rs`, until those are fixed |
+
+`fortran_takes_another_threads_stack_for_the_heap` was written before the rule on static variables. It demands a save that the guide now refuses, and its control is refused too.

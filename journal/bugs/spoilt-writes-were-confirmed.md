@@ -13,7 +13,7 @@ That covers repairs too. Reading within each server's seal lost, because a seal 
 A folder has no parity, so there the older checkpoint is the redundancy. If a file keeps only one, a save or a close reads its segments and its manifest from beneath the page cache before its commit, and the nodes share that.
 Damage fails it with `SHEAF_UNAVAILABLE`. With a larger `keep` nothing is read, and a spoilt checkpoint is [rot that nobody has read](../../docs/folder.md#limits).
 
-**Test.** `servers/rot_during_a_save_is_confirmed`, which now spoils every stripe and so always showed the bug, and `folder/spoilt_save_pushes_out_the_only_checkpoint`.
+**Test.** `servers/rot_during_a_save_is_confirmed`, which spoils six stripes and then every one, and `folder/spoilt_save_pushes_out_the_only_checkpoint`.
 The simulator excuses only rot after a save's first round of syncs, where it excused all from the start of the call.
 
 **Cost.** Every save on servers reads all its stripes once more, on the servers' own disks, and takes one more round trip. Where disks are the limit, that can double its time. So it is in a folder with `SHEAF_KEEP=1`.

@@ -36,6 +36,7 @@ int main(int count, char **words) {
     } catch (int) {
         // Sheaf commits no file whose sync has failed.
         if (!has_failed) throw;
+        std::printf("%d close failed\n", rank);
     }
     return MPI_Finalize();
 }

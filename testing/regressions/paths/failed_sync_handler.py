@@ -29,4 +29,6 @@ def judge(reaction, ranks):
         require(job.is_clean and job.outcomes("save") == [wanted] * ranks, f"a control went wrong: {job}, {job.outcomes('save')}")
     job = with_a_failed_sync(reaction, ranks)
     require(not job.is_clean or job.outcomes("save") == ["failed"] * ranks, "the sync did not fail")
+    if job.is_clean and reaction == "throws" and job.outcomes("close") != ["failed"] * ranks:
+        verdict(False, f"after the failed sync, the close failed on only {len(job.outcomes('close'))} of {ranks} ranks")
     verdict(job.is_clean, f"the job {'ended well' if job.is_clean else 'hung' if job.hung else 'crashed'}")

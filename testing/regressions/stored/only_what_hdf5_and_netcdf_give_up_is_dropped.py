@@ -6,7 +6,8 @@ from steps import *
 HDF5 = subprocess.check_output(["pkg-config", "--cflags", "--libs", "hdf5-openmpi"], text=True).split()
 program = compiled(HERE / "second_thoughts.c", *[f"-I{it}" for it in glob.glob("/usr/lib/*/netcdf/mpi/include")], "-lnetcdf_mpi", *HDF5,
                    cc="mpicc.openmpi")
-CASES = [("create abort", "missing"), ("refused", "missing"), ("create put1 close", "1"), ("create abort", "1"), ("refused", "1"),
+CASES = [("create abort", "missing"), ("refused", "missing"), ("create put1 abort", "missing"),
+         ("create put1 close", "1"), ("create abort", "1"), ("refused", "1"),
          ("create put2 abort", "1"), ("create enddef put2 redef abort", "1"), ("open put2 redef abort", "2"), ("refused create put1 close", "1"),
          ("create abort create put2 handler close", "2"),
          ("refused delete", "missing"), ("create put1 close create abort delete", "missing"), ("refused empty", "empty")]
