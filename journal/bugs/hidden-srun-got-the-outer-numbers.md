@@ -10,7 +10,8 @@
 
 **Test.** `interfaces/hidden_srun_within_another_launcher_gets_its_numbers`, and the tests in `nesting.rs`.
 
-**Cost.** A job that runs `mpiexec` or `sheaf run` in each of several such tasks, with each rank in a container, must use `sheaf_join_comm` or unset `SLURM_PROCID`.
+**Cost.** A job that runs `mpiexec` or `sheaf run` in each of several such tasks, with each rank in a container that has its own process ids, must use `sheaf_join_comm` or unset `SLURM_PROCID`.
+The first form also refused launches whose command lines show the order, as a tester found.
 
 **Still open.** A step of one task, or beside `mpiexec` one with a task on each node, is still taken for the outer. That is how `mpiexec` starts its daemons under Slurm,
 and no variable shows the order. A refusal would stop every such job in a container.

@@ -11,7 +11,9 @@
 **Fix.** A step that has no outcome in doubt no longer waits for a catalog that refuses the key (`Ledger::retry_unless_denied`). The call then fails with `SHEAF_DENIED`.
 The catalog cannot record that, so the coordinator first warns every rank, as it does for any outcome without copies. No rank can then have taken another.
 A job that has lost a rank before the roll call gets `SHEAF_PEER_LOST`, as it would from any catalog, and the message names the key.
-A stored file's sync or close fails too. It cannot end its draft, which another open of its job could commit, so it first waits 34 s for its lease to lapse.
+
+**Still open.** A stored file's failed sync or close must end its draft, or another open of its job could commit it. With a refused key it cannot, and so it waits.
+An attempt to wait only until the lease had lapsed was undone: a tester showed that no lease lapses while the catalog refuses the servers' key too, and a failed close's writes were then committed.
 
 **Not covered.** Where a call may have an outcome that the process cannot learn, it still waits, by row 7: if the key changes after the commit was sent, or if a rank loses its leader
 after the roll call. Putting the old key back ends that wait.

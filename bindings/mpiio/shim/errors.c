@@ -262,7 +262,10 @@ static int make_handler(MPI_File_errhandler_function *function, int index, MPI_E
 EXPORT(File_create_errhandler, (MPI_File_errhandler_function *function, MPI_Errhandler *handler)) {
     static MPI_File_errhandler_function *const relays[RELAYS] = {
         relay_0, relay_1, relay_2, relay_3, relay_4, relay_5, relay_6, relay_7};
-    for (int i = 0; function && i < RELAYS; i++) {
+    /* MPICH's C++ bindings give a handler an object in place of the handle, and then drop the error. */
+    void *caller = __builtin_return_address(0);
+    bool takes_an_object = is_in_library(caller, "libmpicxx") || is_in_library(caller, "libmpichcxx");
+    for (int i = 0; function && !takes_an_object && i < RELAYS; i++) {
         MPI_File_errhandler_function *found = NULL;
         if (atomic_compare_exchange_strong(&handlers[i], &found, function) || found == function)
             return make_handler(relays[i], i, handler);

@@ -33,7 +33,7 @@ with Cluster(servers=3, aggregators=0, SHEAF_INTERFACE="lo") as cluster:
         cluster.up()
         for job in jobs:
             job.go("key")
-        if not all(job.ends(240) for job in jobs):
+        if not all(job.ends(90) for job in jobs):
             verdict(False, f"a job keeps waiting: {[job.err()[-300:] for job in jobs]}")
     failed = [bool(error) for job in jobs for error in job.of("close")]
     names_key = not is_changed or all(re.search("does not accept this key|key was not accepted", job.err()) for job in jobs)

@@ -4,6 +4,10 @@ use std::fs;
 
 use sheaf_net::os::variables::{Lookup, bare};
 
+/// The programs of Open MPI and MPICH whose children are ranks.
+const PARENTS_OF_RANKS: [&str; 7] =
+    ["mpiexec", "mpirun", "orterun", "prterun", "orted", "prted", "hydra_pmi_proxy"];
+
 /// How one process was started.
 pub struct Start {
     /// Each is `NAME=value`.
@@ -20,6 +24,23 @@ impl Start {
     /// Whether it is the daemon that starts the tasks of `srun`.
     pub fn is_slurms_daemon(&self) -> bool {
         self.arguments.first().is_some_and(|title| title.starts_with("slurmstepd"))
+    }
+
+    /// Whether it is a launcher, or one's daemon, that starts ranks as its descendants.
+    fn is_parent_of_ranks(&self) -> bool {
+        let words = self.arguments.iter().map(|word| word.rsplit('/').next().unwrap_or_default());
+        // A script's name follows its interpreter's.
+        let words = Vec::from_iter(words.take(3));
+        let is_torch = |word: &&str| ["torchrun", "torch.distributed.run"].contains(word);
+        match words[..] {
+            ["sheaf", "run", ..] => true,
+            [python, ..] if python.starts_with("python") => words.iter().any(is_torch),
+            [program, ..] => {
+                let stem = program.split('.').next().unwrap_or_default();
+                PARENTS_OF_RANKS.contains(&stem)
+            }
+            [] => false,
+        }
     }
 
     /// MPICH's launcher gives its ranks no name for the run. But on every node their ancestor is a
@@ -49,6 +70,12 @@ impl Lineage<'_> {
     /// Whether some ancestor was started with an environment that `fits`.
     pub fn any_environment(self, fits: impl Fn(Lookup) -> bool) -> bool {
         self.all().skip(1).any(|start| fits(&|name| start.variable(name)))
+    }
+
+    /// Whether a command line, which even a rootless container shows, has a launcher within any step of `srun`.
+    pub fn has_launcher_below_slurm(self) -> bool {
+        let mut below = self.all().skip(1).take_while(|start| !start.is_slurms_daemon());
+        below.any(|start| start.is_parent_of_ranks())
     }
 
     /// That of the nearest proxy.

@@ -45,7 +45,8 @@ impl JobLauncher<'_> {
         let is_repeated = believed.kind == Kind::OpenMpi
             && believed.place(self.variable) == place
             && (self.variable)("PMIX_NAMESPACE").is_some_and(|name| name.starts_with("slurm."));
-        let is_outer = self.generations(slurm) > self.generations(believed);
+        let is_outer = self.generations(slurm) > self.generations(believed)
+            || self.lineage.has_launcher_below_slurm();
         (!(is_outer || has_one_task_a_node || is_repeated)).then_some(slurm)
     }
 

@@ -213,12 +213,9 @@ impl Drafts for OnServers {
         let may_be_shared = owner != draft;
         if discards && may_be_shared {
             // Until the catalog knows, another open may commit these writes. So they have yet to fail.
-            let left = context.ledger.retry_unless_denied(leave).await;
-            if left.is_err() {
-                // Nor can the owner renew its lease with that key, and the draft ends with the lease.
-                context.host.sleep(timeouts::silent_attempt_wait(&context.cluster)).await;
-            }
-            return left;
+            // That holds for a refused key too: no lease lapses while the catalog refuses the servers' as well.
+            context.ledger.retry_forever(leave).await;
+            return Ok(());
         }
         context.retry_catalog(leave).await
     }
