@@ -17,6 +17,12 @@ extern "C" fn warn_of_ignored_settings() {
             "ignoring {item} in SHEAF_FILES, which matches only the last part of a path"
         );
     }
+    if let Some(item) = ROUTES.spaced_name() {
+        tracing::warn!(
+            "taking '{item}' in SHEAF_FILES for one name with spaces. If it is a list, put colons \
+             between its items. If not, put a backslash before each space"
+        );
+    }
 }
 
 #[unsafe(no_mangle)]

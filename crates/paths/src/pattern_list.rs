@@ -1,25 +1,32 @@
 //! The patterns that a list such as `SHEAF_PATHS` stands for.
 //!
-//! A colon or a comma may part two items, or belong to a name, and nothing in the list says which.
-//! A file that goes unmatched is unprotected, so every reading counts.
+//! A colon, a comma, a semicolon or a space may part two items, or belong to a name, and nothing in the list
+//! says which. A file that goes unmatched is unprotected, so every reading counts.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use sheaf_net::os::variables::bare;
 
 /// The most items that are rejoined. Each reading of a path costs every rank some lookups.
 const MOST_REJOINED: usize = 16;
 
-/// Every pattern that `list` may mean.
-pub fn readings(list: &str) -> BTreeSet<String> {
-    let mut patterns = BTreeSet::new();
+/// Every pattern that `list` may mean. Many names have spaces, so an item is parted at those only if
+/// it `may_be_several`.
+pub fn readings(list: &str, mut may_be_several: impl FnMut(&str) -> bool) -> BTreeSet<String> {
+    let mut parts = BTreeSet::new();
     for item in [list, bare(list)].into_iter().flat_map(items) {
         for part in between_commas(&item).into_iter().chain([&*item]) {
-            // A name may really end in a space, or have braces.
-            patterns.insert(part.to_owned());
-            patterns.insert(bare(part).to_owned());
-            patterns.extend(without_braces(bare(part)));
+            parts.extend(between_semicolons(part).into_iter().chain([part]).map(str::to_owned));
         }
+    }
+    let spaced = parts.iter().filter(|part| words(part).len() > 1 && may_be_several(part));
+    let mut patterns = BTreeSet::new();
+    for part in spaced.flat_map(|part| runs_of_words(part)).chain(parts.iter().map(|it| &**it)) {
+        // A name may really end in a space, or have braces.
+        patterns.insert(part.to_owned());
+        patterns.insert(bare(part).to_owned());
+        patterns.extend(without_braces(bare(part)));
     }
     // As a path, this would be the whole working directory.
     patterns.remove("");
@@ -39,6 +46,37 @@ fn items(list: &str) -> Vec<String> {
 fn between_commas(item: &str) -> Vec<&str> {
     let commas = outermost(item).filter(|(_, letter)| matches!(letter, ',' | '\n'));
     split_at(item, commas.map(|(at, _)| at))
+}
+
+fn between_semicolons(item: &str) -> Vec<&str> {
+    split_at(item, outermost(item).filter(|(_, letter)| *letter == ';').map(|(at, _)| at))
+}
+
+/// Where the words of `item` are. White space parts none at its ends, or beside another separator.
+pub fn words(item: &str) -> Vec<Range<usize>> {
+    let is_separator = |letter| matches!(letter, ':' | ',' | ';' | '\n');
+    let is_blank = |letter: char| letter.is_whitespace() && !is_separator(letter);
+    let is_in_word = |letter: Option<char>| letter.is_some_and(|letter| !is_separator(letter));
+    let (mut words, mut start) = (Vec::new(), 0);
+    for (at, _) in outermost(item).filter(|(_, letter)| is_blank(*letter)) {
+        let after = item[at..].trim_start_matches(is_blank);
+        let before = item[..at].trim_end_matches(is_blank);
+        if at > start && is_in_word(before.chars().last()) && is_in_word(after.chars().next()) {
+            words.push(start..at);
+            start = item.len() - after.len();
+        }
+    }
+    words.push(start..item.len());
+    words
+}
+
+/// Each word of `item`, and each run of neighbours with its spaces.
+fn runs_of_words(item: &str) -> Vec<&str> {
+    let words = words(item);
+    let runs = (1..=MOST_REJOINED).flat_map(|count| words.windows(count));
+    let runs = runs.map(|run| &item[run[0].start..run[run.len() - 1].end]);
+    // As with colons, several whole paths in a row are no name.
+    runs.filter(|run| run.matches(" /").count() <= 1).collect()
 }
 
 /// The words that a shell makes of `a.{nc,rst}`.
@@ -93,7 +131,7 @@ mod tests {
     use crate::pattern::Pattern;
 
     fn matches(list: &str, name: &str) -> bool {
-        readings(list).iter().any(|glob| glob == name || Pattern::new(glob).matches(name))
+        readings(list, |_| true).iter().any(|glob| glob == name || Pattern::new(glob).matches(name))
     }
 
     #[test]
@@ -107,6 +145,11 @@ mod tests {
             "a\r\nrst_*\r\n",
             "\"a:rst_*\"",
             "'a':'rst_*'",
+            "a;rst_*;",
+            " a  rst_06:00:00\tb ",
+            "'a' 'rst_*'",
+            "é\u{a0}rst_*",
+            "a, b {out,rst}_* ; c",
             "{out,r{e,s}t}_*",
             "rst_{00..18..6}:{00,30}:00",
             "rst_[^1][[:digit:]]:00:00",
@@ -118,16 +161,19 @@ mod tests {
 
     #[test]
     fn a_name_that_is_odd_still_matches_itself() {
-        for name in ["a,b", "a ", "~", "'a'", "{a,b}", r"a\b", "é,海", "a}{"] {
+        for name in ["a,b", "a;b", "a  b", "a ", "~", "'a'", "{a,b}", r"a\b", "é,海", "a}{"] {
             assert!(matches(&format!("x:{name}"), name), "{name:?}");
         }
     }
 
     #[test]
     fn what_is_escaped_or_in_brackets_parts_nothing() {
-        for list in [r"a\:*", r"a\,*", "a[x,*,y]", "a{x,*,y}", "{b}"] {
+        for list in [
+            r"a\:*", r"a\,*", r"a\;*", r"a\ *", "a[x * y]", "a{x;*;y}", "a[x,*,y]", "a{x,*,y}",
+            "{b}",
+        ] {
             assert!(!matches(list, "b"), "{list}");
         }
-        assert!(!readings(" :,:\r").contains(""));
+        assert!(!readings(" :,; :\r", |_| true).contains(""));
     }
 }

@@ -10,7 +10,7 @@ use sheaf_net::os::variables::{self, environment};
 
 use crate::error::{ErrorKind, Result};
 use crate::pattern::Pattern;
-use crate::pattern_list::readings;
+use crate::pattern_list::{readings, words};
 use crate::place::Place;
 
 /// Where a path leads.
@@ -34,6 +34,8 @@ pub struct Routes {
     /// as long. Set it for a program that cannot pass the prefix `sheaf:`. See
     /// journal/mpiio-against-romio.md.
     names: Vec<(String, Pattern)>,
+    /// The items of `SHEAF_FILES` that have spaces, and are taken for one name.
+    spaced_names: Vec<String>,
     /// Of `SHEAF_PATHS`. These are absolute.
     ///
     /// Matching files stay whole until a close succeeds. It is off because it needs room for two
@@ -56,14 +58,23 @@ impl Routes {
 
     fn new(names: &str, paths: &str, store: Option<&Path>) -> Self {
         let mut patterns = Vec::new();
-        for path in readings(paths) {
+        for path in readings(paths, |item| !has_its_spaces_on_disk(item)) {
             patterns.extend(spellings(Path::new("."), Path::new(&path)));
             if let Some((home, rest)) = variables::split_home(&path) {
                 patterns.extend(spellings(&home, Path::new(rest)));
             }
         }
+        // A match too many takes a file from its path, so `ocean *.nc` must not stand for `*.nc`.
+        let mut spaced_names = Vec::new();
+        let names = readings(names, |item| {
+            let is_glob = |word| Pattern::new(&item[word]).as_literal().is_none();
+            let are_globs = words(item).into_iter().all(is_glob);
+            spaced_names.extend((!are_globs).then(|| item.trim().to_owned()));
+            are_globs
+        });
         Self {
-            names: readings(names).iter().map(|name| (name.clone(), Pattern::new(name))).collect(),
+            names: names.iter().map(|name| (name.clone(), Pattern::new(name))).collect(),
+            spaced_names,
             paths: patterns,
             store: store.map(resolved),
         }
@@ -98,6 +109,11 @@ impl Routes {
         let with_slash =
             self.names.iter().map(|(text, _)| &**text).filter(|name| name.contains('/'));
         with_slash.min_by_key(|name| name.len())
+    }
+
+    /// An item of `SHEAF_FILES` that is taken for one name, though it may be a list with spaces.
+    pub fn spaced_name(&self) -> Option<&str> {
+        self.spaced_names.iter().map(|name| &**name).min_by_key(|name| name.len())
     }
 
     fn stored_name(&self, given: &Path) -> Result<Vec<u8>> {
@@ -148,6 +164,15 @@ impl Routes {
         let mut spellings = [written, Some(with_resolved_parent(given)), target].into_iter();
         spellings.any(|path| path.is_some_and(|path| path.ancestors().any(matches)))
     }
+}
+
+/// Whether an item of `SHEAF_PATHS` begins with a path that exists, and has all of its spaces.
+fn has_its_spaces_on_disk(item: &str) -> bool {
+    let item = item.trim();
+    let last_word = words(item).last().map_or(0, |word| word.start);
+    let leading = &item[..item[last_word..].find('/').map_or(item.len(), |at| last_word + at)];
+    let from_home = variables::split_home(leading).map(|(home, rest)| home.join(rest));
+    from_home.unwrap_or_else(|| leading.into()).exists()
 }
 
 /// The absolute patterns that one item of `SHEAF_PATHS` stands for: as a glob and as plain text,
@@ -228,6 +253,37 @@ mod tests {
         assert!(covers("run[1]", "run[1]/f"));
         assert!(covers(r"a\lias/*", "in/f"));
         assert!(covers("r*/../in/*.nc", "in/f.nc"));
+    }
+
+    #[test]
+    fn spaces_part_paths_unless_they_are_in_a_real_name() {
+        let (_dir, root) = tree();
+        fs::create_dir(format!("{root}/in use")).unwrap();
+        let covers = |list: &str, path: &str| {
+            let routes = Routes::new("", &list.replace('@', &root), None);
+            routes.route(format!("{root}/{path}").as_bytes()).unwrap() == Route::Ordinary
+        };
+        assert!(covers("@/a @/in @/b", "in/f"));
+        assert!(covers("@/in use/*.nc", "in use/f.nc"));
+        assert!(!covers("@/in use/*.nc", "in/f.nc"));
+        for folder in ["in use", "not made yet"] {
+            for name in ["f.nc", "f.rst"] {
+                let list = format!("@/{folder}/*.nc @/{folder}/*.rst");
+                assert!(covers(&list, &format!("{folder}/{name}")), "{list}");
+            }
+        }
+    }
+
+    #[test]
+    fn spaces_part_names_only_between_globs() {
+        for list in ["*.rst *.nc", "rst;*.nc", "a , b ;\t*.nc \n c", r"a\ b: *.nc "] {
+            let routes = Routes::new(list, "", None);
+            assert!(routes.is_stored_by_name("f.nc"), "{list}");
+            assert_eq!(routes.spaced_name(), None, "{list}");
+        }
+        let routes = Routes::new("a, ocean *.nc", "", None);
+        assert!(routes.is_stored_by_name("ocean 1.nc") && !routes.is_stored_by_name("f.nc"));
+        assert_eq!(routes.spaced_name(), Some("ocean *.nc"));
     }
 
     #[test]
