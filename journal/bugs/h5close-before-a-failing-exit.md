@@ -21,3 +21,12 @@ The bytes stay as `FILE.incomplete` or as a draft, and the job says so. Ranks th
 **Cost.** A whole save that was left to `H5close` is set aside too, if the job fails before its next open. Nothing tells the two apart.
 
 **What remains.** The save stands if the job is killed, if the file has no earlier version, or if HDF5 is static and stripped. At first it could also [remove a rival's save](taking-a-save-back-removed-a-rivals.md).
+
+**Why a save with no earlier version still stands.** Taking it back means removing the file. The code was read for that, and no change was tried.
+
+- The take-back cannot tell a first save from one whose earlier version the program has deleted, or that has expired or given up its room. If that save is whole, a restart would find no file, and a model may then
+  start afresh. `stored/save_left_to_h5close_is_taken_back_whole` demands that such a save stands, and its whole save makes the same calls to close and fail as the half one.
+- On an ordinary path, a name changes only by a rename from a `.next` link, which a rival can make fail (`crates/paths/src/rivals.rs`). A removal has no such link, so a paused rank could remove a rival's confirmed save.
+- A store can remove just what was `seen`, so there only the first reason holds.
+
+One way that avoids both is a mark that fails the next open and names the unfinished file. That would be a new stored record.
