@@ -28,8 +28,10 @@ The members' records are also compared only if their heads have the same value, 
 **What remains.** A process that reaches only one member goes by that one. Rot in the version or key of a file's record, while the cluster is down, still asks for `sheaf recover`.
 
 **Test.** `servers/flipped_version_in_etcd_splits_the_members`, `servers/flipped_version_of_the_head_splits_the_members`, and `servers/head_that_rots_in_a_running_member_loses_the_catalog`, which holds off the replacement.
-`servers/process_that_reaches_only_a_rotten_member_is_told_of_a_loss` is expected to fail: `EtcdCall::read` counts one member's three damaged answers as those of three members.
-So is `servers/rot_in_one_members_record_asks_for_a_recovery`, for rot while the cluster is down.
+`servers/process_that_reaches_only_a_rotten_member_is_told_of_a_loss`: `EtcdCall::read` counted one member's three damaged answers as those of three members. It now counts distinct members,
+and passes a damaged answer on only if all have given one, or a majority has and the rest do not answer. Otherwise the catalog counts as unreachable.
+`servers/rot_in_one_members_record_asks_for_a_recovery` is expected to fail, for rot while the cluster is down. A majority in `find_lost_record` would not do: the odd member
+would stay, and judge swaps by its rotten version. `until_astray` must compare all records and replace that member, and the verification must wait for that.
 
 **Cost.** The comparison after a cold start also reads the runs. Each member makes three reads a second. After a cold start, a process's first swap waits 2 s for a member that is silent.
 Two members whose heads differ give no answer until the third is up. A read that finds a new head takes a second round trip, without a sync.

@@ -219,7 +219,7 @@ impl EtcdCall<'_> {
         let transaction = read_of(selectors);
         let head_key = Key::head().0;
         let reads_head = selectors.iter().any(|selector| selector.matches(&head_key));
-        let mut damaged = 0;
+        let mut damaged = BTreeSet::new();
         let mut disputed = 0;
         loop {
             let reply = self.send_until_answered(&transaction).await?;
@@ -237,14 +237,18 @@ impl EtcdCall<'_> {
                     return Err(CatalogError::Unreachable(agreement::SPLIT.into()));
                 }
             } else {
-                damaged += 1;
-                if damaged == client.members.len() {
+                // A member is asked again if the others give no answer. One alone proves no loss.
+                let is_new = damaged.insert(self.member);
+                let members = client.members.len();
+                if damaged.len() == members || !is_new && damaged.len() > members / 2 {
                     return Ok((items, self.incarnation));
                 }
-                tracing::warn!(
-                    "the catalog's member at {} has a damaged record. Start it with an empty folder",
-                    client.members[self.member].address
-                );
+                if is_new {
+                    tracing::warn!(
+                        "the catalog's member at {} has a damaged record. Start it with an empty folder",
+                        client.members[self.member].address
+                    );
+                }
             }
             client.replace(self.member, client.after(self.member));
         }
