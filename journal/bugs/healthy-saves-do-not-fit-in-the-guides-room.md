@@ -14,4 +14,11 @@ The guide's only slack is one server's share, which is less the more servers the
 
 **Fix.** None yet. Either placement favours servers with room, or the guide asks for a tenth more. Its 53 GB for Cirrus-9 is below its own rule, which gives 53.2.
 
+**Weighed, and not tried.** No small change would do.
+
+- More room in the guide only narrows row 135. A tenth was enough in these runs, but nothing bounds how uneven the shares are.
+- Narrower groups at the end of a save take more room for parity, just when there is least.
+- Trying the task again finds the same servers full, since the old checkpoint is freed only after the commit. To free that sooner would break `keep`.
+- Placement by room is the cure. Writers must then learn each server's free room and weigh it against its pace, which changes every save's speed and needs measuring at scale.
+
 **Test.** `servers/healthy_saves_do_not_fit_in_the_guides_room`.
