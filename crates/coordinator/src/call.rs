@@ -27,6 +27,7 @@ use crate::backend::SaveIntent;
 use crate::context::Context;
 use crate::events;
 use crate::hold::Hold;
+use crate::known_files::KnownFiles;
 use crate::planner::{LoadPass, Moves, Planner, SavePlan};
 use crate::retry::RetryPolicy;
 use crate::task::PlannedTask;
@@ -77,6 +78,7 @@ pub struct RunningCall<'a> {
     tree: &'a dyn JobTree,
     domains: Domains,
     fingerprints: &'a mut Fingerprints,
+    known_files: &'a mut KnownFiles,
     phase_began: Duration,
 }
 
@@ -86,8 +88,10 @@ impl<'a> RunningCall<'a> {
         tree: &'a dyn JobTree,
         domains: Domains,
         fingerprints: &'a mut Fingerprints,
+        known_files: &'a mut KnownFiles,
     ) -> Self {
-        Self { phase_began: attempt.context.host.now(), attempt, tree, domains, fingerprints }
+        let phase_began = attempt.context.host.now();
+        Self { attempt, tree, domains, fingerprints, known_files, phase_began }
     }
 
     /// Carries the call out, and gives the outcome that the catalog has recorded.
@@ -143,6 +147,9 @@ impl<'a> RunningCall<'a> {
                 let outcome = self.attempt.decide(Ok(self.attempt.report.clone())).await;
                 let outcome =
                     outcome.inspect(|report| events::loaded(self.attempt.id, &file, report));
+                if outcome.is_ok() && summary.bytes > 0 {
+                    self.known_files.note(&self.attempt, &file, self.attempt.newest);
+                }
                 // Only the tree carries the list.
                 Ok(outcome.map(|recorded| Report { arrays, ..recorded }))
             }
@@ -177,6 +184,9 @@ impl<'a> RunningCall<'a> {
         self.attempt.report.saved_by = Some(self.attempt.id);
         let inherited = base.as_ref().filter(|_| inherits);
         let save = async {
+            if inherits {
+                self.known_files.check(&self.attempt, &file).await?;
+            }
             let intent = SaveIntent { file: &file, size, arrays: &arrays, inherits };
             self.attempt.context.backend.begin_save(&mut self.attempt, intent).await?;
             self.save_over(&file, summary, size, &arrays, inherited).await
@@ -188,7 +198,12 @@ impl<'a> RunningCall<'a> {
                 Err(refusal) if is_out_of_service(&refusal) => {
                     root = lease.during(self.attempt.confirm_anew(&root, refusal)).await?;
                 }
-                outcome => return Ok(outcome),
+                outcome => {
+                    if outcome.is_ok() {
+                        self.known_files.note(&self.attempt, &file, number);
+                    }
+                    return Ok(outcome);
+                }
             }
         }
     }

@@ -14,6 +14,7 @@ use crate::attempt::Attempt;
 use crate::call::{Fingerprints, RunningCall};
 use crate::context::Context;
 use crate::events;
+use crate::known_files::KnownFiles;
 use crate::pool::AggregatorPool;
 use crate::tree::JobTree;
 
@@ -25,6 +26,7 @@ pub struct Coordinator {
     domains: Domains,
     compression: Compression,
     fingerprints: Fingerprints,
+    known_files: KnownFiles,
     /// The wait for a rank in the last call, if the library is to make that call again.
     carried_wait: Option<(Rank, Duration)>,
 }
@@ -45,6 +47,7 @@ impl Coordinator {
             domains,
             compression: Compression::Off,
             fingerprints,
+            known_files: KnownFiles::default(),
             carried_wait: None,
         }
     }
@@ -69,7 +72,13 @@ impl Coordinator {
         attempt.report.last_rank = last_rank;
         attempt.asked_compression = self.compression;
         let every = attempt.lease().every;
-        let mut call = RunningCall::new(attempt, tree, self.domains, &mut self.fingerprints);
+        let mut call = RunningCall::new(
+            attempt,
+            tree,
+            self.domains,
+            &mut self.fingerprints,
+            &mut self.known_files,
+        );
         let outcome = tokio::select! {
             biased;
             outcome = call.decide(summary) => outcome,
@@ -94,7 +103,8 @@ impl Coordinator {
     async fn follow_cluster_file(&mut self) {
         if let Some(context) = self.context.renewed().await {
             let renewed = Self::new(context, self.pool.nodes(), self.silence, self.domains);
-            *self = renewed.compressing(self.compression);
+            let known_files = std::mem::take(&mut self.known_files);
+            *self = Self { known_files, ..renewed.compressing(self.compression) };
         }
     }
 }

@@ -21,6 +21,7 @@ mod durable;
 mod events;
 mod flatten;
 mod hold;
+mod known_files;
 mod late_seal;
 mod lease;
 mod lost_run;

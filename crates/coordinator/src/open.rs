@@ -31,6 +31,7 @@ impl Attempt<'_> {
     ) -> Result<Vec<KeptCheckpoint>, SheafError> {
         let Opened { holds, policy, mut record } = self.open_with_quorum(file, purpose).await?;
         self.is_open = true;
+        self.newest = record.highest_number();
         if matches!(purpose, Purpose::Load(_)) {
             self.retry.note_only_reads();
         }

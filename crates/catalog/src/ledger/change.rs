@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sheaf_core::catalog_log::{Head, LogEntry};
+use sheaf_core::catalog_log::{Head, LogEntry, LogPosition};
 use sheaf_core::quorum::Copies;
 use sheaf_core::{SheafError, timeouts};
 use sheaf_format::{Stored, checked};
@@ -230,6 +230,20 @@ impl Ledger {
         rule: impl Fn(&mut Transaction) -> Result<T, CatalogError>,
     ) -> T {
         self.retry_forever(|| self.try_change(keys, &rule)).await
+    }
+
+    /// The last state of the catalog that this process has seen become durable.
+    pub fn seen_durable(&self) -> LogPosition {
+        *self.seen_durable.lock()
+    }
+
+    /// Whether the servers follow a catalog that lacks a state which was `durable`, as after a restore.
+    pub async fn has_lost(&self, durable: LogPosition) -> Result<bool, SheafError> {
+        self.change_or_refuse(&Key::log_at(&[durable]), |transaction| {
+            transaction.needs = Some(Copies::Quorum);
+            Ok(Ok(!transaction.includes(durable)?))
+        })
+        .await
     }
 
     /// The same ledger, for an attempt that first `lacked` something so long ago. It gives up on a quorum
