@@ -48,7 +48,7 @@ TAKE_OVER(set_info, (MPI_File handle, MPI_Info info), (handle, info),
           (take_hints(file, info), MPI_SUCCESS))
 TAKE_OVER_BOTH(get_info, (MPI_File handle, MPI_Info *info), (handle, info),
                note_given_hints(file, info, get_info(file, info)),
-               note_given_hints(file, info, NATIVE(File_get_info)(handle, info)))
+               note_given_hints(file, info, NATIVE_FILE(get_info, (handle, info))))
 
 /* Views. */
 
@@ -88,7 +88,7 @@ TAKE_OVER_BOTH(set_view,
                (MPI_File handle, MPI_Offset displacement, MPI_Datatype elementary,
                 MPI_Datatype tile, const char *representation, MPI_Info info),
                (handle, VIEW_ARGUMENTS, info), set_view(file, VIEW_ARGUMENTS, info),
-               after_view(file, NATIVE(File_set_view)(handle, VIEW_ARGUMENTS, info), VIEW_ARGUMENTS))
+               after_view(file, NATIVE_FILE(set_view, (handle, VIEW_ARGUMENTS, info)), VIEW_ARGUMENTS))
 TAKE_OVER(get_view,
           (MPI_File handle, MPI_Offset *displacement, MPI_Datatype *elementary, MPI_Datatype *tile,
            char *representation),

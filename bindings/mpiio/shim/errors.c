@@ -100,17 +100,21 @@ enum { HANDLER_CHANGES_CODE = false };
 /* The code that this thread's last error handler was given, as that has left it. */
 static _Thread_local int handled_code;
 
-static bool has_fatal_handler(MPI_File handle) {
+static bool has_handler(MPI_File handle, MPI_Errhandler wanted) {
     MPI_Errhandler handler;
     if (PMPI_File_get_errhandler(handle, &handler) != MPI_SUCCESS) return false;
-    bool is_fatal = handler == MPI_ERRORS_ARE_FATAL;
+    bool is_wanted = handler == wanted;
     PMPI_Errhandler_free(&handler);
-    return is_fatal;
+    return is_wanted;
 }
 
 int conclude(MPI_File handle, int class) {
     if (class == MPI_SUCCESS || handle == MPI_FILE_NULL) return class;
-    if (has_fatal_handler(handle)) await_reason();
+#ifdef MPIR_ERRORS_THROW_EXCEPTIONS
+    /* MPICH's C++ bindings throw the result. A call of this handler would end the job. */
+    if (has_handler(handle, MPIR_ERRORS_THROW_EXCEPTIONS)) return class;
+#endif
+    if (has_handler(handle, MPI_ERRORS_ARE_FATAL)) await_reason();
     handled_code = class;
     PMPI_File_call_errhandler(handle, class);
     return HANDLER_CHANGES_CODE ? handled_code : class;
@@ -138,7 +142,7 @@ MPI_File open_stand_in(void) {
         return handle;
     }
     close(descriptor);
-    NATIVE(File_open)(MPI_COMM_SELF, path, MPI_MODE_RDONLY, MPI_INFO_NULL, &handle);
+    NATIVE_FILE(open, (MPI_COMM_SELF, path, MPI_MODE_RDONLY, MPI_INFO_NULL, &handle));
 #ifdef MPICH
     /* MPICH 4.0 takes no reference to the error handler that a file inherits, yet drops one at the
      * close. Getting the handler takes the missing reference. */
@@ -169,7 +173,7 @@ static int fail_without_stand_in(MPI_Errhandler handler, int class) {
     MPI_Errhandler usual;
     PMPI_File_get_errhandler(MPI_FILE_NULL, &usual);
     PMPI_File_set_errhandler(MPI_FILE_NULL, handler);
-    NATIVE(File_delete)("ufs:/dev/null/sheaf", MPI_INFO_NULL);
+    NATIVE_FILE(delete, ("ufs:/dev/null/sheaf", MPI_INFO_NULL));
     PMPI_File_set_errhandler(MPI_FILE_NULL, usual);
     PMPI_Errhandler_free(&usual);
     return class;
@@ -183,7 +187,7 @@ int conclude_and_close(MPI_File stand_in, int class) {
         being_concluded = stand_in;
         class = conclude(stand_in, class);
         being_concluded = outer;
-        NATIVE(File_close)(&stand_in);
+        NATIVE_FILE(close, (&stand_in));
         return class;
     }
     MPI_Errhandler handler;
@@ -234,7 +238,16 @@ int call_handler_now(int code) {
     return end_deferral((struct deferral){.frame = deferral.frame}, code, true);
 }
 
+void forget_noted_error(void) {
+    deferral.code = MPI_SUCCESS;
+}
+
+int or_noted_error(int code) {
+    return code == MPI_SUCCESS && HANDLER_CHANGES_CODE ? deferral.code : code;
+}
+
 static void relay(int index, MPI_File *handle, int *code) {
+    if (deferral.frame) deferral.code = *code;
     if (deferral.frame && handle) memcpy(&deferral.file, handle, sizeof deferral.file);
     if (deferral.frame) deferral.handler = handlers[index];
     else handlers[index](handle, code);

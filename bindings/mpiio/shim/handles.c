@@ -205,7 +205,7 @@ static int open_by_route(struct file *file, MPI_Comm comm, const char *path, MPI
     file->route = route_together(comm, path);
     if (file->route.kind == REFUSED) return fail_without_file(MPI_ERR_BAD_FILE);
     if (file->route.kind == LEFT_TO_MPI)
-        return NATIVE(File_open)(comm, path, file->mode, info, &file->handle);
+        return NATIVE_FILE(open, (comm, path, file->mode, info, &file->handle));
     has_matched = true;
 
     /* After MPI_Comm_spawn, the ranks of a file need not be those of one job. */
@@ -264,14 +264,14 @@ static int open_in_session(MPI_Comm comm, const char *path, int mode, MPI_Info i
     PMPI_Comm_rank(comm, &rank);
     int is_admitted = rank == 0 && admit_in_session(path);
     PMPI_Bcast(&is_admitted, 1, MPI_INT, 0, comm);
-    if (is_admitted) return NATIVE(File_open)(comm, path, mode, info, handle);
+    if (is_admitted) return NATIVE_FILE(open, (comm, path, mode, info, handle));
     *handle = MPI_FILE_NULL;
     return conclude_and_close(MPI_FILE_NULL, MPI_ERR_UNSUPPORTED_OPERATION);
 }
 
 static int open_file(MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI_File *handle, void *caller) {
     if (sheaf_name(path) && !is_intracommunicator(comm)) return fail_without_file(MPI_ERR_COMM);
-    if (!path || !is_intracommunicator(comm)) return NATIVE(File_open)(comm, path, mode, info, handle);
+    if (!path || !is_intracommunicator(comm)) return NATIVE_FILE(open, (comm, path, mode, info, handle));
     if (has_only_a_session()) return open_in_session(comm, path, mode, info, handle);
     /* The program is going on. */
     keep_doubted_saves();
@@ -380,7 +380,7 @@ EXPORT(File_close, (MPI_File *handle)) {
     }
     if (!file) {
         forget_dropped_writes(NULL);
-        return NATIVE(File_close)(handle);
+        return NATIVE_FILE(close, (handle));
     }
     /* These may read the file, so it must still be listed. */
     enum hdf5_close hdf5_close = is_open(file) ? judge_hdf5_close(file, __builtin_return_address(0)) : FINISHED;
@@ -409,7 +409,7 @@ EXPORT(File_close, (MPI_File *handle)) {
     /* An exit handler may come after MPI_Finalize, when any call to MPI would abort. */
     int class = file->core             ? close_stored(file, is_one_of_several)
                 : file->path           ? close_path(file, is_one_of_several)
-                : file->is_left_to_mpi ? NATIVE(File_close)(handle)
+                : file->is_left_to_mpi ? NATIVE_FILE(close, (handle))
                                        : close_after_finalize(file);
     /* That refusal was inferred, and the close may be the program's after all. */
     if (is_refused && file->may_replace_hdf5) class = MPI_ERR_IO;
@@ -459,10 +459,10 @@ static int delete_file(const char *path, MPI_Info info) {
     just_aborted = 0;
     if (ends_abort) return MPI_SUCCESS;
     if (path && has_only_a_session())
-        return admit_in_session(path) ? NATIVE(File_delete)(path, info)
+        return admit_in_session(path) ? NATIVE_FILE(delete, (path, info))
                                       : conclude_and_close(MPI_FILE_NULL, MPI_ERR_UNSUPPORTED_OPERATION);
     struct route route = route_together(MPI_COMM_SELF, path);
-    if (route.kind == LEFT_TO_MPI) return NATIVE(File_delete)(path, info);
+    if (route.kind == LEFT_TO_MPI) return NATIVE_FILE(delete, (path, info));
     if (route.kind == REFUSED) return fail_without_file(MPI_ERR_BAD_FILE);
     if (defer_clobber_in_create(path, REMOVE)) return MPI_SUCCESS;
     if (route.kind == ORDINARY) return delete_path(path, info);

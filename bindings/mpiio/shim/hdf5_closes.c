@@ -93,9 +93,9 @@ static bool had_hdf5_signature(struct file *file, const char *path) {
     MPI_File old;
     path += path_driver_length(path);
     if (access(path, R_OK) != 0) return errno != ENOENT;
-    if (NATIVE(File_open)(MPI_COMM_SELF, path, MPI_MODE_RDONLY, MPI_INFO_NULL, &old) != MPI_SUCCESS) return true;
+    if (NATIVE_FILE(open, (MPI_COMM_SELF, path, MPI_MODE_RDONLY, MPI_INFO_NULL, &old)) != MPI_SUCCESS) return true;
     bool had_signature = may_have_hdf5_signature(old);
-    NATIVE(File_close)(&old);
+    NATIVE_FILE(close, (&old));
     return had_signature;
 }
 

@@ -50,18 +50,18 @@ static int open_draft(struct native_open *it, const char *draft, int mode) {
 #ifdef OPEN_MPI
     being_opened = draft;
     has_opened_nothing = false;
-    int code = NATIVE(File_open)(it->comm, draft, mode, it->info, &it->handle);
+    int code = NATIVE_FILE(open, (it->comm, draft, mode, it->info, &it->handle));
     being_opened = NULL;
     int is_missing = has_opened_nothing;
     PMPI_Allreduce(MPI_IN_PLACE, &is_missing, 1, MPI_INT, MPI_LOR, it->comm);
     if (code != MPI_SUCCESS || !is_missing) return code;
     PMPI_File_set_errhandler(it->handle, MPI_ERRORS_RETURN);
-    NATIVE(File_close)(&it->handle);
+    NATIVE_FILE(close, (&it->handle));
     it->handle = MPI_FILE_NULL;
     it->is_missing = true;
     return MPI_ERR_IO;
 #else
-    return NATIVE(File_open)(it->comm, draft, mode, it->info, &it->handle);
+    return NATIVE_FILE(open, (it->comm, draft, mode, it->info, &it->handle));
 #endif
 }
 
@@ -71,7 +71,7 @@ bool shim_open_native(struct native_open *it, const char *draft, bool is_protect
     it->is_too_long = draft && is_too_long(it, draft);
     if (it->is_too_long) return false;
     it->code = draft ? open_draft(it, draft, mode)
-                     : NATIVE(File_open)(it->comm, it->path, mode, it->info, &it->handle);
+                     : NATIVE_FILE(open, (it->comm, it->path, mode, it->info, &it->handle));
     return it->code == MPI_SUCCESS;
 }
 
@@ -81,7 +81,7 @@ void shim_expect_draft(struct native_open *it) {
 }
 
 void shim_close_native(struct native_open *it) {
-    NATIVE(File_close)(&it->handle);
+    NATIVE_FILE(close, (&it->handle));
 }
 
 static struct comm ranks_of(MPI_Comm comm) {
@@ -248,7 +248,7 @@ int resize_path(struct file *file, MPI_Offset size) {
 
 int sync_path(struct file *file) {
     errno = 0;
-    int code = after_change(file, NATIVE(File_sync)(file->handle));
+    int code = after_change(file, NATIVE_FILE(sync, (file->handle)));
     /* If MPI has refused, this rank's writes may still be under way. */
     bool must_sync = code == MPI_SUCCESS && !(file->mode & MPI_MODE_RDONLY);
     if (is_closed_for_refusal(file, &code)) return code;
@@ -309,7 +309,7 @@ int close_path(struct file *file, bool is_one_of_several) {
     if (needs_sync) path_sync(file->path);
     /* Some file systems report a failed write only now, so the commit comes after this. */
     errno = 0;
-    bool has_failed = after_change(file, NATIVE(File_close)(&file->handle)) != MPI_SUCCESS;
+    bool has_failed = after_change(file, NATIVE_FILE(close, (&file->handle))) != MPI_SUCCESS;
     path_after(file->path, false, has_failed);
     /* An MPI may hold writes back until its close, as OMPIO can with the shared pointer. */
     if (needs_sync) path_sync(file->path);
@@ -350,5 +350,5 @@ int delete_path(const char *path, MPI_Info info) {
     bool had_draft = false;
     int class = mpi_class(path_delete(path, job_name(MPI_COMM_SELF), &had_draft));
     if (class != MPI_SUCCESS) return fail_without_file(class);
-    return had_draft ? MPI_SUCCESS : NATIVE(File_delete)(path, info);
+    return had_draft ? MPI_SUCCESS : NATIVE_FILE(delete, (path, info));
 }

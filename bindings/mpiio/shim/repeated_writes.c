@@ -32,7 +32,7 @@ int after_view(struct file *file, int code, MPI_Offset displacement, MPI_Datatyp
 int before_write(struct file *file, struct own_write *call, const struct edit *edit) {
     /* In a view with gaps, ROMIO counts every piece up to the pointer. */
     if (!call->has_offset && file->view.kind == WITHOUT_GAPS && !(file->mode & MPI_MODE_SEQUENTIAL))
-        call->has_offset = NATIVE(File_get_position)(file->handle, &call->offset) == MPI_SUCCESS;
+        call->has_offset = NATIVE_FILE(get_position, (file->handle, &call->offset)) == MPI_SUCCESS;
     int class = before_access(file, call->together, edit);
     if (class != MPI_SUCCESS) return class;
     /* MPI may carry on an earlier nonblocking write in this call, and a failure may be that one's. */

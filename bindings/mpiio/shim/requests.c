@@ -156,16 +156,24 @@ void follow_collective_write(const struct watch *watch, MPI_Request handle) {
     list_refusal(followed);
 }
 
+/* The place of its handle among these, or else `count`. A program that waits again and again leaves it
+ * where it was, or closes gaps, so the search goes down from there. */
+static int place_of(const struct refusal *refusal, int count, const MPI_Request *handles) {
+    int at = refusal->index < count ? refusal->index : count - 1;
+    for (int left = count; left > 0; left--, at = (at > 0 ? at : count) - 1)
+        if (handles[at] == refusal->handle) return at;
+    return count;
+}
+
 /* Takes the refusals of these requests off the list, before a call that may free them. MPI could
  * otherwise give such a handle to another thread, whose wait would then fail. */
 static struct refusal *claim_refusals(int count, const MPI_Request *handles) {
-    if (!refusals || !handles) return NULL;
+    if (!refusals || !handles || count <= 0) return NULL;
     struct refusal *claimed = NULL, *others = NULL;
     pthread_mutex_lock(&lock);
     for (struct refusal *it = refusals, *next; it; it = next) {
         next = it->next;
-        it->index = 0;
-        while (it->index < count && handles[it->index] != it->handle) it->index++;
+        it->index = place_of(it, count, handles);
         struct refusal **list = it->index < count ? &claimed : &others;
         it->next = *list;
         *list = it;

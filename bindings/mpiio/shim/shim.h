@@ -336,6 +336,8 @@ struct deferral {
     MPI_File_errhandler_function *handler;
     /* As MPI has given it, which for a handler in Fortran is no MPI_File. */
     MPI_File file;
+    /* The error for which MPI has called it, in its latest call. */
+    int code;
 };
 struct deferral defer_handler(void *frame);
 int end_deferral(struct deferral outer, int code, bool has_file);
@@ -534,6 +536,10 @@ enum clobber take_deferred_clobber(const char *path);
 
 /* MPI's own function. */
 #define NATIVE(name) NEXT(PMPI_##name)
+/* Calls one of MPI's functions on files. MPICH 5 returns success after a program's handler, so this gives the error that the handler was to get. */
+#define NATIVE_FILE(name, arguments) (forget_noted_error(), or_noted_error(NATIVE(File_##name) arguments))
+void forget_noted_error(void);
+int or_noted_error(int code);
 
 /* Begins the definition of a function under both its names, MPI_name and PMPI_name. Open MPI's
  * Fortran bindings call only the second. */
@@ -550,13 +556,13 @@ enum clobber take_deferred_clobber(const char *path);
 #define TAKE_OVER_BOTH(name, parameters, arguments, action, on_path)                              \
     EXPORT(File_##name, parameters) {                                                             \
         struct file *file = find_file(handle);                                                    \
-        if (!file) return NATIVE(File_##name) arguments;                                          \
+        if (!file) return NATIVE_FILE(name, arguments);                                           \
         return WITH_HANDLER_LAST(true, file->core ? conclude(handle, action) : on_path);          \
     }
 
 /* For a function that touches no bytes of the file. */
 #define TAKE_OVER(name, parameters, arguments, action)                                            \
-    TAKE_OVER_BOTH(name, parameters, arguments, action, NATIVE(File_##name) arguments)
+    TAKE_OVER_BOTH(name, parameters, arguments, action, NATIVE_FILE(name, arguments))
 
 #define EDIT(kind, amount) (&(struct edit){kind, amount})
 
@@ -565,8 +571,8 @@ enum clobber take_deferred_clobber(const char *path);
     ({                                                                                            \
         int refusal = before_access(file, together, writes ? edit : NULL);                        \
         refusal  ? conclude(file->handle, refusal)                                                \
-        : writes ? after_change(file, NATIVE(File_##name) arguments)                              \
-                 : after_read(NATIVE(File_##name) arguments);                                     \
+        : writes ? after_change(file, NATIVE_FILE(name, arguments))                               \
+                 : after_read(NATIVE_FILE(name, arguments));                                      \
     })
 
 /* MPI 4 has a second function wherever there is a count, for counts past an int. */

@@ -87,7 +87,7 @@ int open_stored(struct file *file, MPI_Comm comm, const char *name, MPI_Info inf
     if (class != MPI_SUCCESS) {
         PMPI_Comm_free(&file->comm);
         if (!is_ready || !is_answer_for_pnetcdf(class)) return conclude_and_close(stand_in, class);
-        NATIVE(File_close)(&stand_in);
+        NATIVE_FILE(close, (&stand_in));
         return class;
     }
     file->handle = stand_in;

@@ -121,10 +121,10 @@ static int refuse_later(MPI_File handle, int code, const MPI_Request *request, i
         const struct edit *edit = writes ? THIS_WRITE : NULL;                                      \
         int refusal = is_own ? before_write(file, &call, edit)                                     \
                              : before_access(file, together && MAY_WAIT_##form, edit);             \
-        int code = refusal ? REFUSED_##form(NATIVE(File_##name) arguments, together)               \
-                   : is_own ? after_write(file, &call, NATIVE(File_##name) arguments)              \
-                   : writes ? after_change(file, NATIVE(File_##name) arguments)                    \
-                            : after_read(NATIVE(File_##name) arguments);                           \
+        int code = refusal ? REFUSED_##form(NATIVE_FILE(name, arguments), together)                \
+                   : is_own ? after_write(file, &call, NATIVE_FILE(name, arguments))               \
+                   : writes ? after_change(file, NATIVE_FILE(name, arguments))                     \
+                            : after_read(NATIVE_FILE(name, arguments));                            \
         if (writes && together && !refusal && code == MPI_SUCCESS) FOLLOW_##form;                  \
         writes && !together ? AFTER_##form(code) : code;                                           \
     }))
@@ -167,7 +167,7 @@ static int after_split_write(struct file *file, int code) {
 #define END(name, Buffer, writes)                                                                  \
     TAKE_OVER_BOTH(name, (MPI_File handle, Buffer buffer, MPI_Status *status),                     \
                    (handle, buffer, status), end_split(file, status), ({                           \
-        int code = NATIVE(File_##name)(handle, buffer, status);                                    \
+        int code = NATIVE_FILE(name, (handle, buffer, status));                                    \
         writes ? after_split_write(file, code) : code;                                             \
     }))
 

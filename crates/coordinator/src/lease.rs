@@ -45,6 +45,18 @@ impl Lease<'_> {
         self.renew().await.and(result)
     }
 
+    /// Renews until the attempt is over, for a holder that may be making no call. So it outlasts a catalog
+    /// that refuses the key, which may be a passing mistake.
+    pub async fn until_over(&self) -> SheafError {
+        loop {
+            let Err(over) = self.keep_renewing().await;
+            if over.status != Status::Denied {
+                return Status::Unavailable.because(over.message);
+            }
+            self.context.host.sleep(self.every).await;
+        }
+    }
+
     async fn keep_renewing(&self) -> Result<Infallible, SheafError> {
         let host = &self.context.host;
         host.sleep(self.first_due.saturating_sub(host.now())).await;

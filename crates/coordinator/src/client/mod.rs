@@ -27,7 +27,6 @@ pub use draft::{Departure, Draft};
 pub use draft_access::{DraftAccess, DraftChange, DraftTicket};
 pub use draft_segment::DraftSegment;
 pub use enrolment::Enrolment;
-use futures::FutureExt;
 pub use open_checkpoint::OpenCheckpoint;
 pub use purge::AsideSurvey;
 pub use recover::RecoveryReport;
@@ -217,7 +216,11 @@ impl StoreClient {
     async fn keep_lease(&self, id: AttemptId) -> Result<(), SheafError> {
         let lease = self.resume_attempt(id).lease();
         let by_proxy = self.context.renew_by_proxy(id, lease.every, None);
-        lease.during(by_proxy.map(|never| match never {})).await
+        tokio::select! {
+            biased;
+            never = by_proxy => match never {},
+            over = lease.until_over() => Err(over),
+        }
     }
 
     /// Ends an attempt and its run, and passes `result` on. Nobody else will ask for the outcome,
