@@ -6,8 +6,10 @@
 
 **Found by.** A tester of the clients.
 
-**Cause.** Each write of a draft that finds no room calls `make_room`, on every rank, and each such call has `expire_overdue` read the checkpoint. Within a process those readings queue in `begin_look`, and none looks whether anything is still overdue when its turn comes.
+**Cause.** Each write of a draft that finds no room calls `make_room`, on every rank, and each such call had `expire_overdue` read the checkpoint. Within a process those readings queued in `begin_look`, and none looked whether anything was still overdue when its turn came.
 
-**Fix.** None yet.
+**Fix.** In part. A process's searches take turns, so the later ones find nothing overdue.
 
-**Test.** `stored/each_write_in_a_full_folder_reads_the_checkpoint_again`.
+**Still open.** Each process that finds the folder full reads the checkpoint once, beside the others. Four ranks read it 3 or 4 times in each of 42 runs, where one reading would do. Nothing records a reading, and it comes before the file's turn is taken, so no process knows of another's.
+
+**Test.** `folder/each_write_to_a_full_folder_reads_the_newest_again` for one process. `stored/each_write_in_a_full_folder_reads_the_checkpoint_again` for four, which is expected to fail.
