@@ -6,8 +6,8 @@
 
 **Found by.** A tester of the clients.
 
-**Cause.** `read_back_kept` in `store/src/folder/read_back.rs` gives `SHEAF_CORRUPT` to `expire_overdue`, which only logs it, and leaves no note of the damage.
+**Cause.** `read_back_kept` in `store/src/folder/read_back.rs` gave `SHEAF_CORRUPT` to `expire_overdue`, which only logged it, and left no note of the damage.
 
-**Fix.** None yet.
+**Fix.** `Change::confirm`, its only caller, notes the damage as a failed read does, and warns of it with the same advice. That covers the expiry after a commit too. The save still gets `SHEAF_NO_SPACE`, since the older checkpoint must stay.
 
 **Test.** `folder/rot_found_in_the_search_for_room_counts_towards_keep`.

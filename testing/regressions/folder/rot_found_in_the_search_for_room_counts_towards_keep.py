@@ -5,10 +5,10 @@ more room and saves with SHEAF_KEEP=2, which must keep the first checkpoint. Wit
 Needs root, for a tmpfs."""
 import os
 
-from trap import NO_SPACE, OK, Folder, MiB, Trap, kept, killed_save, mounted, require, run, save, saves, verdict, whole
+from trap import NO_SPACE, OK, SCRATCH, Folder, MiB, Trap, kept, killed_save, mounted, require, run, save, saves, verdict, whole
 
 SIZE = 16 * MiB
-load = whole(SIZE)
+load, log, is_told = whole(SIZE), SCRATCH / "refused.log", True
 with mounted("-t", "tmpfs", "-o", f"size={3 * SIZE - 5 * MiB}", "tmpfs") as place:
     folder = Folder(place, SHEAF_KEEP="1")
     saves(folder, load, "f", 1)
@@ -24,9 +24,10 @@ with mounted("-t", "tmpfs", "-o", f"size={3 * SIZE - 5 * MiB}", "tmpfs") as plac
         require(folder.sheaf("verify", "f").returncode, "verify found nothing")
     else:
         trap = Trap(folder, log=True)
-        require(save(folder, load, "f", 3, **trap.env).status == NO_SPACE, "the save was not refused")
+        require(save(folder, load, "f", 3, log=log, **trap.env).status == NO_SPACE, "the save was not refused")
         require(f"read f.sheaf/2/{rotten.name}" in (trap.dir / "log").read_text(), "the save did not read the rotten file")
+        is_told = rotten.name in log.read_text()
     run("mount", "-o", f"remount,size={9 * SIZE}", place)
     require(save(folder, load, "f", 3, SHEAF_KEEP="2").status == OK, "the last save failed")
     left = kept(folder, "f")
-verdict(1 in left, f"the folder keeps {left}, of which 2 is rotten")
+verdict(1 in left and is_told, f"the folder keeps {left}, of which 2 is rotten. The refused job {'named' if is_told else 'hid'} the rot")

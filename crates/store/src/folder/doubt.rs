@@ -18,10 +18,12 @@
 
 use std::time::Duration;
 
+use futures::future::join;
 use sheaf_core::folder::{Condition, DAMAGED_DIR, Description, Format, Found, OWN_DIR, Stamp};
 use sheaf_core::folder::{damage_note, parse_damage_note, rot_note};
 use sheaf_core::records::KeptCheckpoint;
-use sheaf_core::{AttemptId, Checkpoint, SheafError, Status};
+use sheaf_core::timeouts::FOLDER_SLOWEST_LOOK;
+use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status};
 
 use super::change::Change;
 use super::checkpoints::objects_named_in;
@@ -34,6 +36,11 @@ const READS_FOR_AN_EXPIRY: usize = 8;
 
 /// The checkpoints of one file in which jobs have met rot.
 pub(super) type Rotten = [(Checkpoint, AttemptId)];
+
+/// Tells the user `why` the damage in a checkpoint of `file` could not be noted.
+pub fn warn_of_unnoted_rot(file: &FileName, why: &SheafError) {
+    tracing::warn!("a damaged checkpoint of {file} may still count as kept: {why}");
+}
 
 impl Checkpoints {
     /// Notes the `damage` that a job has met in checkpoint `number`, and in all the others that hold
@@ -56,6 +63,31 @@ impl Checkpoints {
             (kept.number == number && may_be_meant) || objects_named_in(damage).any(is_held)
         };
         self.note_each(is_damaged).await
+    }
+
+    /// Notes the `damage` that was met in reading `kept` before an expiry, and warns of it, since no
+    /// call of the job returns it.
+    pub(super) async fn report_rot(&self, kept: &KeptCheckpoint, damage: &SheafError) {
+        let (file, host) = (&self.file, &self.folder.host);
+        // Both look at the other checkpoints, which may be stuck.
+        let (noted, explained) = join(
+            host.timeout(FOLDER_SLOWEST_LOOK, self.note_rot(kept.number, damage)),
+            host.timeout(
+                FOLDER_SLOWEST_LOOK,
+                self.explain((kept.number, Some(kept.attempt)), damage),
+            ),
+        )
+        .await;
+        let explained = explained.and_then(Result::ok).unwrap_or_else(|| damage.clone());
+        // It may only have been removed while it was read.
+        if explained.status != Status::Corrupt {
+            return;
+        }
+        tracing::warn!("the older checkpoints of {file} stay: {explained}");
+        let late = || Err(Status::Unavailable.because("the folder does not answer"));
+        if let Err(why) = noted.unwrap_or_else(late) {
+            warn_of_unnoted_rot(file, &why);
+        }
     }
 
     /// As [`Self::note_rot`], for a command that only looks.

@@ -141,7 +141,13 @@ impl Change {
         let PushedOut { numbers, by } = pushed_out;
         let Some(staying) = by.filter(|_| !numbers.is_empty()) else { return Ok(Vec::new()) };
         if keep.get() == 1 && *read_back != Some(staying.attempt) {
-            Box::pin(self.folder.read_back_kept(&staying, patience)).await?;
+            let read = Box::pin(self.folder.read_back_kept(&staying, patience)).await;
+            if let Err(damage) = &read
+                && damage.status == Status::Corrupt
+            {
+                Box::pin(self.checkpoints.report_rot(&staying, damage)).await;
+            }
+            read?;
             *read_back = Some(staying.attempt);
         }
         Ok(numbers)

@@ -15,9 +15,8 @@ use sheaf_core::retry::may_pass;
 use sheaf_core::{AttemptId, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
 use sheaf_fs::within_from;
 use sheaf_net::Backoff;
-use sheaf_store::{DraftUse, Folder, StoredDraft, Voucher};
+use sheaf_store::{DraftUse, Folder, StoredDraft, Voucher, warn_of_unnoted_rot};
 
-use super::opening::warn_of_unnoted_rot;
 use super::{InFolder, retrying};
 use crate::Context;
 use crate::attempt::Attempt;

@@ -5,16 +5,12 @@ use sheaf_core::folder::{Format, Found};
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status, timeouts};
 use sheaf_fs::within_from;
-use sheaf_store::Checkpoints;
+use sheaf_store::{Checkpoints, warn_of_unnoted_rot};
 
 use super::{InFolder, OpenSave, retrying};
 use crate::Context;
 use crate::attempt::Attempt;
 use crate::backend::Backend;
-
-pub(super) fn warn_of_unnoted_rot(file: &FileName, why: &SheafError) {
-    tracing::warn!("a damaged checkpoint of {file} may still count as kept: {why}");
-}
 
 impl InFolder {
     /// Renews the run's lease if it has been idle. A save that began under an old date could be
