@@ -4,8 +4,10 @@
 
 **Found by.** A tester of the operator's tools.
 
-**Cause.** In `crates/store/src/folder/arrays_reader.rs`, `List` and `ListedMetadata` ignore unknown keys, and the layouts are compared as a whole.
+**Cause.** In `crates/store/src/folder/arrays_reader.rs`, `List` and `ListedMetadata` ignored unknown keys, and the layouts were compared as a whole.
 
-**Fix.** None yet.
+**Fix.** An unknown key is refused by name. An array in another place is refused with its name, its offset and the one that it must have. Every key that any version has written is known, `incomplete` too.
 
-**Test.** `interfaces/import_drops_a_misplaced_attribute`.
+**Cost.** A list to which somebody has added a key is no longer taken for Sheaf's own, so an export of arrays says that it is in the way, and does not replace it.
+
+**Test.** `interfaces/import_drops_a_misplaced_attribute`, and the tests in `arrays_reader.rs`.

@@ -15,6 +15,7 @@ type Texts = BTreeSet<(Option<String>, String)>;
 type ListedAttributes = BTreeMap<String, Box<RawValue>>;
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct List {
     version: u32,
     byte_order: String,
@@ -23,9 +24,13 @@ struct List {
     attributes: ListedAttributes,
     #[serde(default)]
     texts: Texts,
+    /// [`is_incomplete_array_list`] reads it.
+    #[serde(default, rename = "incomplete")]
+    _incomplete: bool,
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct ListedMetadata {
     dimensions: Vec<String>,
     attributes: ListedAttributes,
@@ -51,14 +56,13 @@ pub fn read_array_list(text: &[u8]) -> Result<Contents, String> {
     let list: List = serde_json::from_slice(text).map_err(|why| format!("{MALFORMED}: {why}"))?;
     let contents = Contents::new(list.arrays.iter().map(array_of))?;
 
-    let own_layouts = contents.iter().map(|(array, offset)| Layout::of(array, offset));
-    let fields = [
-        ("version", list.version == VERSION),
-        ("byte_order", list.byte_order == BYTE_ORDER),
-        ("arrays", own_layouts.eq(list.arrays.into_values())),
-    ];
+    let fields =
+        [("version", list.version == VERSION), ("byte_order", list.byte_order == BYTE_ORDER)];
     if let Some((field, _)) = fields.into_iter().find(|(_, is_own)| !is_own) {
         return Err(format!("its {field:?} is not what this version of Sheaf writes here"));
+    }
+    for ((array, offset), listed) in contents.iter().zip(list.arrays.values()) {
+        check_layout(&array.name, listed, &Layout::of(array, offset))?;
     }
 
     let mut metadata = Metadata::default();
@@ -93,6 +97,21 @@ pub(super) fn number_named(text: &str) -> Option<f64> {
 fn array_of((name, layout): (&String, &Layout)) -> Array {
     let order = if layout.order == 'C' { Order::C } else { Order::Fortran };
     Array { name: name.clone(), element: layout.dtype, order, shape: layout.shape.clone() }
+}
+
+/// Fails unless the array `name` is `listed` with the layout that is Sheaf's `own` for it.
+fn check_layout(name: &str, listed: &Layout, own: &Layout) -> Result<(), String> {
+    if listed.order != own.order {
+        return Err(format!("the order of its array {name:?} must be \"C\" or \"F\""));
+    }
+    if listed.offset != own.offset {
+        return Err(format!(
+            "its array {name:?} has the offset {}, and must have {}: arrays lie in the byte order \
+             of their names, with no header and no padding",
+            listed.offset, own.offset
+        ));
+    }
+    Ok(())
 }
 
 fn attributes_in(
@@ -146,7 +165,7 @@ fn real_in(written: &RawValue) -> Option<f64> {
 mod tests {
     use sheaf_core::arrays::Element;
 
-    use super::super::write_array_list;
+    use super::super::arrays::{replacements, write_array_list};
     use super::*;
 
     fn sample() -> Contents {
@@ -201,6 +220,28 @@ mod tests {
             assert!(read_array_list(text.replace(right, wrong).as_bytes()).is_err(), "{wrong}");
         }
         assert!(read_array_list(b"[]").is_err() && read_array_list(b"").is_err());
+    }
+
+    #[test]
+    fn a_refusal_names_what_is_wrong() {
+        let text = String::from_utf8(write_array_list(&sample())).unwrap();
+        for (right, wrong, named) in [
+            ("\"version\": 1", "\"version\": 1, \"title\": 1", "`title`"),
+            ("\"dimensions\":", "\"scale\": 2, \"dimensions\":", "`scale`"),
+            ("\"offset\": 0", "\"offset\": 8", "has the offset 8, and must have 0"),
+            ("\"order\": \"F\"", "\"order\": \"c\"", "the order of its array"),
+        ] {
+            let why = read_array_list(text.replace(right, wrong).as_bytes()).unwrap_err();
+            assert!(why.contains(named), "{why}");
+        }
+    }
+
+    #[test]
+    fn the_list_that_stands_in_during_a_save_is_still_a_list() {
+        let shown = write_array_list(&sample());
+        let between = replacements(Some(&shown), &sample().layout()).between.unwrap();
+        assert!(is_incomplete_array_list(&between));
+        assert_eq!(read_array_list(&between), Ok(sample().layout()));
     }
 
     #[test]
