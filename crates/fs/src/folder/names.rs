@@ -61,6 +61,10 @@ impl Names for OsFolder {
         self.look(dir, Dir::list_dirs).await
     }
 
+    async fn list_links(&self, dir: &str) -> io::Result<Vec<String>> {
+        self.look(dir, Dir::list_links).await
+    }
+
     async fn rename_unreachable(&self, dir: &str) -> io::Result<()> {
         self.change(dir, Dir::rename_unreachable).await
     }

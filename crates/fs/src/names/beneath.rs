@@ -154,6 +154,14 @@ impl Dir {
     }
 
     pub fn list_dirs(&self, path: &str) -> io::Result<Vec<String>> {
+        self.list_only(path, FileType::Directory)
+    }
+
+    pub fn list_links(&self, path: &str) -> io::Result<Vec<String>> {
+        self.list_only(path, FileType::Symlink)
+    }
+
+    fn list_only(&self, path: &str, wanted: FileType) -> io::Result<Vec<String>> {
         let dir = self.subdir(path)?;
         let mut names = Vec::new();
         for entry in dir.list("")? {
@@ -163,7 +171,7 @@ impl Dir {
                 }
                 known => Some(known),
             };
-            if found == Some(FileType::Directory) {
+            if found == Some(wanted) {
                 names.push(entry.name);
             }
         }

@@ -45,6 +45,10 @@ pub trait Names: Send + Sync {
     async fn list(&self, dir: &str) -> io::Result<Vec<String>>;
     /// The names of the directories in a directory. A link to one is not among them.
     async fn list_dirs(&self, dir: &str) -> io::Result<Vec<String>>;
+    /// The names of the symbolic links in a directory, if the file system has such things.
+    async fn list_links(&self, _dir: &str) -> io::Result<Vec<String>> {
+        Ok(Vec::new())
+    }
     /// Gives another name to all in `dir` that no path can lead to, since its name is not UTF-8.
     async fn rename_unreachable(&self, _dir: &str) -> io::Result<()>;
     /// Makes this client ask its server again about `dir`, the path to it and the names in it. A

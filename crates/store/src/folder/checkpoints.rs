@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use sheaf_core::folder::{
     CHECKPOINTS_SUFFIX, Condition, DESCRIPTION, Description, FROM_DIR, FilePolicy, FolderOptions,
-    Format, Found, Outline, error_for_absent, file_path, flat_image, object_path, parse_checkpoint,
-    parse_keep_note, parse_object, record_of, work_dir,
+    Format, Found, Outline, error_for_absent, file_path, flat_image, link_on_the_way, object_path,
+    parse_checkpoint, parse_keep_note, parse_object, record_of, work_dir,
 };
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{AttemptId, Checkpoint, FileName, ObjectId, SheafError, Status, timeouts};
@@ -33,6 +33,8 @@ pub struct FileNames {
     pub names: Vec<FileName>,
     /// For each directory that is closed, and may hold more, why it could not be searched.
     pub closed: Vec<SheafError>,
+    /// The directories that were searched.
+    searched: Vec<String>,
 }
 
 /// The checkpoints among the `names` in `FILE.sheaf`, the oldest first.
@@ -117,9 +119,27 @@ impl Folder {
                     None => unvisited.push(path),
                 }
             }
+            found.searched.push(dir);
         }
         found.names.retain(|name| file_path(name).is_ok());
         Ok(found)
+    }
+
+    /// The files that are not among those `found` because `FILE.sheaf` is a symbolic link, each with
+    /// the error that its use would give. A directory that cannot be listed again adds none.
+    pub async fn linked_files(&self, found: &FileNames) -> Vec<(FileName, SheafError)> {
+        let linked = |path: String| {
+            let file = FileName::new(path.strip_suffix(CHECKPOINTS_SUFFIX)?).ok()?;
+            file_path(&file).ok()?;
+            Some((file, link_on_the_way(&path)?))
+        };
+        let mut files = Vec::new();
+        for dir in &found.searched {
+            let names = self.files.list_links(dir).await.unwrap_or_default();
+            let path = |name: String| if dir.is_empty() { name } else { format!("{dir}/{name}") };
+            files.extend(names.into_iter().map(path).filter_map(linked));
+        }
+        files
     }
 
     /// Whether `top` is a directory that may hold files which [`Self::file_names`] cannot find.

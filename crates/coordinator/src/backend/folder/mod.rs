@@ -458,6 +458,9 @@ impl Backend for InFolder {
     async fn files(&self, context: &Context) -> Result<BTreeMap<FileName, File>, SheafError> {
         retrying(context, || self.folder.check()).await?;
         let found = retrying(context, || self.folder.file_names()).await?;
+        for (name, why) in self.folder.linked_files(&found).await {
+            tracing::warn!("{name} is left out: {why}");
+        }
         for why in found.closed {
             tracing::warn!("any files in a closed directory are left out: {why}");
         }
