@@ -7,6 +7,6 @@ Before [refused keys failed calls](job-that-outlives-a-key-waits-for-ever.md), b
 
 **Cause.** An open file's lease is renewed in the background, and `Lease::keep_renewing` now ends at the first refusal.
 
-**Fix.** None yet. That renewal could go on trying, since a call meets the refusal by itself.
+**Fix.** That renewal goes on trying (`Lease::until_over`), since a call meets the refusal by itself.
 
 **Test.** `stored/brief_wrong_key_ends_idle_open_files`.

@@ -9,6 +9,6 @@ The key was put back, and rank 1's close committed rank 0's writes. Before [refu
 
 **Cause.** `OnServers::leave_draft` cannot end the draft, so it sleeps for a lease and takes that to have lapsed. Only maintenance ends an attempt, and the catalog refuses the servers' key too.
 
-**Fix.** None yet. Such a close could wait for the catalog again.
+**Fix.** Such a close waits for the catalog again, so [that hang](job-that-outlives-a-key-waits-for-ever.md) is open once more.
 
 **Test.** `stored/close_that_a_key_has_failed_is_committed`.

@@ -6,6 +6,6 @@
 
 **Cause.** For that handler `MPI_File_call_errhandler`, which `conclude` calls, itself fails, and that goes to the fatal handler of `MPI_COMM_WORLD`.
 
-**Fix.** None yet.
+**Fix.** `conclude` only returns the error for that handler, and the bindings throw it.
 
 **Test.** `paths/error_that_should_throw_aborts_the_job`.

@@ -6,6 +6,6 @@
 
 **Cause.** MPICH 5 returns success once it has called a program's handler. The layer only [notes that call](handler-that-closes-the-file.md), and `end_deferral` drops the note after a success.
 
-**Fix.** None yet.
+**Fix.** The error is noted with the handler. Every call of MPI's on a file goes through `NATIVE_FILE`, which gives that error in place of success.
 
 **Test.** `paths/handler_is_never_called_under_mpich_5`.

@@ -6,6 +6,6 @@
 
 **Cause.** MPICH gives such a handler an `MPI::File`, of which `relay` in `bindings/mpiio/shim/errors.c` copies only the first word. MPICH then [returns success](handler-is-never-called-under-mpich-5.md).
 
-**Fix.** None yet.
+**Fix.** Such a handler gets no relay, so MPICH calls it itself. It must then neither throw nor close the file.
 
 **Test.** `paths/handler_of_the_cxx_bindings_is_lost`.

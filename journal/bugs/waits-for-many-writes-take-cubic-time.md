@@ -6,6 +6,6 @@
 
 **Cause.** Each such write is on the list of refusals, and in each wait or test `claim_refusals` compares that whole list with the call's whole array.
 
-**Fix.** None yet.
+**Fix.** The search begins where the handle was last found.
 
 **Test.** `paths/waits_for_many_writes_take_cubic_time`.
