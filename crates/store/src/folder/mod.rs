@@ -76,7 +76,7 @@ mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use sheaf_core::file_errors::folder_error;
@@ -124,6 +124,8 @@ pub struct Folder {
     is_expiry_unfinished: Arc<AtomicBool>,
     /// Held while overdue checkpoints are looked for and removed.
     overdue_search: Arc<tokio::sync::Mutex<()>>,
+    /// How many searches have begun under that lock.
+    overdue_searches_begun: Arc<AtomicU64>,
 }
 
 impl Folder {
@@ -148,6 +150,7 @@ impl Folder {
             bad_files: Arc::default(),
             is_expiry_unfinished: Arc::default(),
             overdue_search: Arc::default(),
+            overdue_searches_begun: Arc::default(),
         })
     }
 

@@ -47,7 +47,14 @@ impl Folder {
             };
             for_all(files.clone(), ask).await?;
             // Many writes find the folder full at once, and each search may read a whole checkpoint.
+            let begun_before = folder.overdue_searches_begun.load(Relaxed);
             let _alone = folder.overdue_search.lock().await;
+            // One that began during the wait has seen all that this one would.
+            if folder.overdue_searches_begun.load(Relaxed) != begun_before {
+                folder.is_expiry_unfinished.fetch_or(has_failed, Relaxed);
+                return Ok(());
+            }
+            folder.overdue_searches_begun.fetch_add(1, Relaxed);
             for file in files {
                 if let Err(why) = folder.expire_overdue_of(&file, options).await {
                     tracing::info!("old checkpoints of {file} are left to its next save: {why}");
