@@ -229,6 +229,17 @@ A save is the median of 4 large saves or 40 small ones.
 
 `peers` keeps one checkpoint, so the likely cause of its slower later saves is the read-back. That ends Sheaf's lead over ADIOS2 there. The quicker restart in memory was not traced.
 
+## From a1261130 to 5f7763fe
+
+In the same way, but with 16 units of code generation and no link-time optimisation. No row differs by more than the noise. MPI-IO and Fortran were not timed.
+
+| seconds | a1261130 | 5f7763fe |
+| --- | --- | --- |
+| save of 2 GB, on 10 servers | 1.39, 1.78, 1.85 | 1.58, 1.71, 1.71 |
+| save of 2 GB, `segments` | 0.69, 0.86, 0.92 | 0.78, 0.86, 0.81 |
+| save of 8 MB, on servers | 0.044, 0.048, 0.048 | 0.047, 0.050, 0.043 |
+| save of 8 MB, `segments` | 0.029, 0.029, 0.032 | 0.035, 0.033, 0.024 |
+
 ## Costs that testers saw in single fixes
 
 These are single runs on a loaded machine.
