@@ -20,7 +20,10 @@ pub fn readings(list: &str, mut may_be_several: impl FnMut(&str) -> bool) -> BTr
             parts.extend(between_semicolons(part).into_iter().chain([part]).map(str::to_owned));
         }
     }
-    let spaced = parts.iter().filter(|part| words(part).len() > 1 && may_be_several(part));
+    let spaced = parts.iter().filter(|part| words(part).len() > 1);
+    let (lists, names): (Vec<_>, Vec<_>) = spaced.partition(|part| may_be_several(part));
+    // A name keeps its spaces also where it has been rejoined with its neighbours.
+    let spaced = lists.iter().filter(|list| !names.iter().any(|name| list.contains(name.trim())));
     let mut patterns = BTreeSet::new();
     for part in spaced.flat_map(|part| runs_of_words(part)).chain(parts.iter().map(|it| &**it)) {
         // A name may really end in a space, or have braces.

@@ -266,6 +266,7 @@ mod tests {
         assert!(covers("@/a @/in @/b", "in/f"));
         assert!(covers("@/in use/*.nc", "in use/f.nc"));
         assert!(!covers("@/in use/*.nc", "in/f.nc"));
+        assert!(!covers("@/in use:@/other", "in/f.nc"));
         for folder in ["in use", "not made yet"] {
             for name in ["f.nc", "f.rst"] {
                 let list = format!("@/{folder}/*.nc @/{folder}/*.rst");
@@ -284,6 +285,9 @@ mod tests {
         let routes = Routes::new("a, ocean *.nc", "", None);
         assert!(routes.is_stored_by_name("ocean 1.nc") && !routes.is_stored_by_name("f.nc"));
         assert_eq!(routes.spaced_name(), Some("ocean *.nc"));
+        for list in ["*.nc, ocean *.rst", "*.nc:ocean *.rst"] {
+            assert!(!Routes::new(list, "", None).is_stored_by_name("ice.rst"), "{list}");
+        }
     }
 
     #[test]
