@@ -7,6 +7,6 @@ Likewise `SHEAF_PATHS='/d/run 2:/d/other'` covers `/d/run`, although `/d/run 2` 
 
 **Cause.** `readings` in `crates/paths/src/pattern_list.rs` also parts the rejoined readings at their spaces. The words of this one are `*.nc, ocean` and `*.rst`, and both have a wildcard.
 
-**Fix.** None yet. A reading should stay whole if it contains one that does.
+**Fix.** A reading that contains a name with spaces is not parted at spaces.
 
 **Test.** `stored/neighbour_in_a_list_parts_a_name_with_a_space`.
