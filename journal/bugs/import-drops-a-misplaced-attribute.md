@@ -8,6 +8,6 @@
 
 **Fix.** An unknown key is refused by name. An array in another place is refused with its name, its offset and the one that it must have. Every key that any version has written is known, `incomplete` too.
 
-**Cost.** A list to which somebody has added a key is no longer taken for Sheaf's own, so an export of arrays says that it is in the way, and does not replace it.
+Only an import refuses it. The first fix also kept exports and flat saves from knowing such a list for Sheaf's own, as a tester saw.
 
 **Test.** `interfaces/import_drops_a_misplaced_attribute`, and the tests in `arrays_reader.rs`.

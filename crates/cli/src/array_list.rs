@@ -15,7 +15,8 @@ use sheaf_core::arrays::Contents;
 use sheaf_core::folder::ARRAYS_SUFFIX;
 use sheaf_fs::CheckedFile;
 use sheaf_store::{
-    is_incomplete_array_list, read_array_list, unedited_array_list, write_array_list,
+    is_incomplete_array_list, read_array_list, refuse_unknown_list_keys, unedited_array_list,
+    write_array_list,
 };
 
 use crate::export_turn::Turn;
@@ -78,6 +79,7 @@ fn parse(text: &[u8], size: u64) -> Result<Option<Contents>> {
         "the save that wrote it has not ended. If its job has died, use `sheaf export`"
     );
     let arrays = read_array_list(text).map_err(|why| anyhow!(why))?;
+    refuse_unknown_list_keys(text).map_err(|why| anyhow!(why))?;
     if arrays == Contents::default() {
         return Ok(None);
     }

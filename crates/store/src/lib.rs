@@ -26,8 +26,8 @@ pub use folder::{
     Checkpoints, DraftUse, Folder, JobFile, JobFiles, Refusal, Save, StoredDraft, Voucher,
 };
 pub use folder::{
-    is_incomplete_array_list, read_array_list, unedited_array_list, warn_of_unnoted_rot,
-    write_array_list,
+    is_incomplete_array_list, read_array_list, refuse_unknown_list_keys, unedited_array_list,
+    warn_of_unnoted_rot, write_array_list,
 };
 pub use image::{CachedWindow, Image, StoredWindow};
 pub use refused_reads::RefusedReads;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 use sheaf_core::arrays::{Array, Attributes, Contents, Metadata, Order, Value};
 
@@ -15,7 +16,6 @@ type Texts = BTreeSet<(Option<String>, String)>;
 type ListedAttributes = BTreeMap<String, Box<RawValue>>;
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
 struct List {
     version: u32,
     byte_order: String,
@@ -24,16 +24,32 @@ struct List {
     attributes: ListedAttributes,
     #[serde(default)]
     texts: Texts,
-    /// [`is_incomplete_array_list`] reads it.
-    #[serde(default, rename = "incomplete")]
-    _incomplete: bool,
 }
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
 struct ListedMetadata {
     dimensions: Vec<String>,
     attributes: ListedAttributes,
+}
+
+/// Fails if the list in `text` has a key that [`read_array_list`] passes over, and whose value would be lost.
+/// Such a list is still Sheaf's own, for a save or an export to replace.
+pub fn refuse_unknown_list_keys(text: &[u8]) -> Result<(), String> {
+    const OF_LIST: [&str; 7] =
+        ["version", "byte_order", "arrays", "metadata", "attributes", "texts", "incomplete"];
+    type Keys = BTreeMap<String, IgnoredAny>;
+    #[derive(Deserialize)]
+    struct Outline {
+        metadata: BTreeMap<String, Keys>,
+    }
+    let keys: Keys = serde_json::from_slice(text).map_err(|why| why.to_string())?;
+    let Outline { metadata } = serde_json::from_slice(text).map_err(|why| why.to_string())?;
+    let of_list = keys.keys().filter(|key| !OF_LIST.contains(&key.as_str()));
+    let of_arrays = metadata.values().flat_map(Keys::keys);
+    let of_arrays = of_arrays.filter(|key| !["dimensions", "attributes"].contains(&key.as_str()));
+    of_list.chain(of_arrays).next().map_or(Ok(()), |key| {
+        Err(format!("it has the unknown key `{key}`. An attribute belongs within \"attributes\""))
+    })
 }
 
 /// The `text` of a list without what an editor may have added: a byte order mark, and carriage returns.
@@ -228,6 +244,14 @@ mod tests {
         for (right, wrong, named) in [
             ("\"version\": 1", "\"version\": 1, \"title\": 1", "`title`"),
             ("\"dimensions\":", "\"scale\": 2, \"dimensions\":", "`scale`"),
+        ] {
+            let edited = text.replace(right, wrong);
+            let why = refuse_unknown_list_keys(edited.as_bytes()).unwrap_err();
+            assert!(why.contains(named), "{why}");
+            assert_eq!(read_array_list(edited.as_bytes()), read_array_list(text.as_bytes()));
+        }
+        assert_eq!(refuse_unknown_list_keys(text.as_bytes()), Ok(()));
+        for (right, wrong, named) in [
             ("\"offset\": 0", "\"offset\": 8", "has the offset 8, and must have 0"),
             ("\"order\": \"F\"", "\"order\": \"c\"", "the order of its array"),
         ] {

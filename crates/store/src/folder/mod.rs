@@ -87,7 +87,9 @@ use sheaf_net::{Host, Watched};
 use tokio::sync::Semaphore;
 
 pub use self::arrays::write_array_list;
-pub use self::arrays_reader::{is_incomplete_array_list, read_array_list, unedited_array_list};
+pub use self::arrays_reader::{
+    is_incomplete_array_list, read_array_list, refuse_unknown_list_keys, unedited_array_list,
+};
 pub use self::checkpoints::Checkpoints;
 pub use self::doubt::warn_of_unnoted_rot;
 pub use self::draft::StoredDraft;
