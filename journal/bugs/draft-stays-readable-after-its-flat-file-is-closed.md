@@ -13,5 +13,6 @@
 **Still open.** Those who may write the folder keep their access after the `chmod`, since they must be able to free a dead job's draft.
 
 **Test.** `interfaces/draft_stays_readable_after_its_flat_file_is_closed`.
+`interfaces/draft_of_a_closed_flat_file_stays_open_to_the_folders_writers` shows a case that is still open, and is expected to fail.
 
 **Cost.** One change of mode for each draft of a flat file.

@@ -27,5 +27,5 @@ That never refuses a live variable. Memory that was freed and taken again, or a 
 
 **Still open.** Only glibc's allocator gives up all its free blocks in this way. Others are asked for one block of each size.
 In one run with tcmalloc that refused all the test's bad calls, of which 29 had got through without it.
-Nothing is claimed within 32 MiB of a limit on memory.
+Nothing is claimed within 32 MiB of a limit on memory. With 24 MiB left under `ulimit -d`, 3 to 5 of the first test's 24 saves succeeded with wrong cells. Which did varied from run to run, so no script shows that yet.
 Comparing glibc's headers before and after cannot replace the claims: a block that is merged with free neighbours on both sides keeps its header and all its bytes.

@@ -10,5 +10,6 @@
 for the time would have let another thread's file inherit the wrong one.
 
 **Test.** `testing/regressions/paths/error_handler_that_throws_aborts`.
+`paths/ninth_error_handler_that_throws_aborts` shows a case that is still open, and is expected to fail.
 
 **Cost.** This covers a program's first eight handler functions. Under Open MPI they no longer get its extra arguments, which the standard leaves undefined.

@@ -9,6 +9,7 @@
 **Fix.** The join is refused if the step has several tasks, and no ancestor shows that it is the outer (`srun_beside` in `launcher/nesting.rs`).
 
 **Test.** `interfaces/hidden_srun_within_another_launcher_gets_its_numbers`, and the tests in `nesting.rs`.
+`interfaces/hidden_srun_of_one_task_gets_the_outer_numbers` shows a case that is still open, and is expected to fail.
 
 **Cost.** A job that runs `mpiexec` or `sheaf run` in each of several such tasks, with each rank in a container that has its own process ids, must use `sheaf_join_comm` or unset `SLURM_PROCID`.
 The first form also refused launches whose command lines show the order, as a tester found.

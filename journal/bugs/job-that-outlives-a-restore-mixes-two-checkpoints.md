@@ -20,3 +20,4 @@ gets `SHEAF_CONFLICT`. The recorded check holds jobs to that. A folder has no lo
 **Cost.** About 150 bytes of rank 0's memory for each file, and one more read of the catalog for a partial save to a file that has gone back.
 
 **Test.** `servers/job_that_outlives_a_restore_mixes_two_checkpoints`.
+`folder/job_that_outlives_a_restored_folder_mixes_two_checkpoints` shows a case that is still open, and is expected to fail.

@@ -10,6 +10,7 @@
 Within 160 MiB of the limit it waits ten seconds, so that a call which is only slow does not cost the room of a buffer.
 
 **Test.** `folder/stuck_files_take_all_threads_under_ulimit`.
+`folder/stuck_file_takes_the_last_thread_near_a_limit_on_memory` shows a case that is still open, and is expected to fail.
 
 **Cost.** 2 MiB of addresses for each such thread. Unless the room is ample, glibc then makes no more heaps for the program's own threads either.
 

@@ -3,7 +3,7 @@
  *   refusedN closes it with variables too large for its format
  *   show     prints the attribute, or the error of the open
  *   delete   deletes it
- *   hold     opens it for writing           release  closes that */
+ *   hold     opens it for writing           release  closes the last of those */
 #include <pnetcdf.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -38,9 +38,9 @@ static int show(const char *path) {
 }
 
 static int take(const char *path, const char *step) {
-    static int held;
-    if (is(step, "hold")) return ncmpi_open(MPI_COMM_WORLD, path, NC_WRITE, MPI_INFO_NULL, &held);
-    if (is(step, "release")) return ncmpi_close(held);
+    static int held[2], holds;
+    if (is(step, "hold")) return ncmpi_open(MPI_COMM_WORLD, path, NC_WRITE, MPI_INFO_NULL, &held[holds++]);
+    if (is(step, "release")) return ncmpi_close(held[--holds]);
     return is(step, "show") ? show(path) : is(step, "delete") ? !rank && ncmpi_delete(path, MPI_INFO_NULL) : save(path, step);
 }
 
