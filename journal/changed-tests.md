@@ -564,3 +564,4 @@ A tester of the servers' fixes read the first two of these. The third had no sec
 | `maintenance_with_the_old_file_…` in `old_files.rs` | it failed once under load, and now waits for the line in the log, which it read at once | the same content, but **looser** in time |
 | `fortran_takes_another_threads_stack_for_the_heap`, which is new | it asked that the save succeed. The guide now refuses what is on a stack, so it asks for that refusal on both threads, and for success with `save` | another rule |
 | `open_file_that_outlives_a_key_waits_for_ever`, which is new | it waits 90 s and not 240, and is expected to fail | stricter |
+| `pnetcdf_abort.c`, again | it can hold two handles in place of one. No second reader | the same steps |
