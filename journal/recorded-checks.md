@@ -88,6 +88,22 @@ and gives three words in four three constant bytes. `sheaf ls` had those checkpo
 
 The check judges rows 1 to 14, 16 to 26, 28 to 31, 33, 34, 36 to 38, 40 to 42, 47 to 50, 53, 55 to 58, 64 to 67 and 71 to 76, and with `--heavy` 83, 84 and 88. It judges no other.
 
+## On 5f7763fe
+
+Someone who wrote none of the fixes ran the check on all six backends, with new seeds. No confirmed data was lost, no byte was wrong, and no outcome was split.
+Other tests shared the 32 cores, so the machine was overloaded for most of the time.
+
+| | seed | seconds | calls | GB read | faults | load | violations |
+| --- | ---: | ---: | ---: | ---: | ---: | --- | --- |
+| plain | 7011 | 360 | 21,809 | 31.5 | 1,173 | 59 to 133 | nine calls got `SHEAF_NO_SPACE` in one full flat folder |
+| `--heavy` | 7012 | 130 | 4,464 | 49.3 | 420 | 23 to 76 | none |
+| a wider load, with a second judge | 7013 | 150 | 3,749 | 51.9 | 497 | 69 to 230 | two, both that judge's mistake |
+
+Eight of the nine were reads and joins after the reserve was spent, which is an open bug. The ninth was a new one, `folder/rm_fails_beside_a_writer_that_takes_all_room`.
+The second judge counted a checkpoint too many where an error or a kill had left the expiry to a next save that never came.
+Two earlier runs were stopped for the load: one was clean as far as it got, and one was not judged.
+Every cluster was encrypted, since the check looked for a line that `sheaf init` no longer writes. That is mended.
+
 ## What the testers found in the fixes
 
 Testers who attacked each batch of fixes on the real system found more bugs than the check did, and many that the fixes had made.
