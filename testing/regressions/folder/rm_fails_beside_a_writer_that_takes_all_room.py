@@ -2,7 +2,7 @@
 """Promise 33: `sheaf rm` works in a full folder. Another program goes on trying to write, and so takes whatever room is made."""
 import threading
 
-from full import *
+from full import LOAD, Folder, fill, mounted, require, saves, verdict
 
 
 def goes_back(has_writer):
