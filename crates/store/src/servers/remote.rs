@@ -260,7 +260,9 @@ impl Remote {
     /// For how long it has broken or refused connections, if that is why it is down.
     pub(super) fn away_for(&self) -> Option<Duration> {
         let now = self.host.now();
-        self.has_broken_link().then(|| now - *self.away_since.lock().get_or_insert(now))
+        // Another thread may have put a later time there meanwhile.
+        let since = || *self.away_since.lock().get_or_insert(now);
+        self.has_broken_link().then(|| now.saturating_sub(since()))
     }
 
     /// Whether a request has found its connection broken `since` then. It may be back by now.
