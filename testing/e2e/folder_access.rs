@@ -10,10 +10,10 @@ use std::process::{Command, Stdio};
 
 use nix::sys::socket::{AddressFamily, SockFlag, SockType, socket};
 use sheaf::Format;
+use sheaf_folder::JobFiles;
 use sheaf_local::{NodeRanks, Ranks};
 use sheaf_net::Secret;
 use sheaf_net::os::{Keys, Runtime, Site};
-use sheaf_store::JobFiles;
 
 use crate::bad_folders::Setup;
 use crate::folder::FORMATS;

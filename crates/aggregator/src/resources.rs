@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use sheaf_core::message::aggregator::{CheckGrant, RunTask};
 use sheaf_core::{Cluster, ObjectId, RunId};
+use sheaf_folder::open_storage;
 use sheaf_net::Host;
 use sheaf_store::{
     Encoder, NewWriter, OthersWait, Progress, Reader, SegmentReader, Servers, Storage,
-    WriteOptions, Writer, open_storage,
+    WriteOptions, Writer,
 };
 
 use crate::memory::MemoryBudgets;

@@ -13,11 +13,11 @@ use anyhow::{Context, Result, anyhow, ensure};
 use nix::unistd::geteuid;
 use sheaf_core::arrays::Contents;
 use sheaf_core::folder::ARRAYS_SUFFIX;
-use sheaf_fs::CheckedFile;
-use sheaf_store::{
+use sheaf_folder::{
     is_incomplete_array_list, read_array_list, refuse_unknown_list_keys, unedited_array_list,
     write_array_list,
 };
+use sheaf_fs::CheckedFile;
 
 use crate::export_turn::Turn;
 use crate::replacement::Replacement;

@@ -7,8 +7,9 @@ use parking_lot::Mutex;
 use sheaf_catalog::Ledger;
 use sheaf_core::image::Root;
 use sheaf_core::{Cluster, ServerId, Status, timeouts};
+use sheaf_folder::open_storage;
 use sheaf_net::Host;
-use sheaf_store::{Reader, SegmentReader, Servers, Storage, open_storage};
+use sheaf_store::{Reader, SegmentReader, Servers, Storage};
 
 use crate::backend::{self, Backend};
 use crate::replicas::ServerReplicas;

@@ -18,7 +18,7 @@ pub fn context(cluster: Cluster) -> Context {
         renewed_servers: Default::default(),
         catalog_patience: timeouts::maintenance_catalog_retry(&cluster),
         ledger: Ledger::new(&host, Arc::new(MemoryCatalog::default())),
-        storage: sheaf_store::open_storage(&host, &servers),
+        storage: sheaf_folder::open_storage(&host, &servers),
         backend: crate::backend::open(&host, cluster.stripe),
         servers,
         host,

@@ -202,7 +202,8 @@ pub fn encode_list(arrays: &Contents) -> Bytes {
     if *arrays == Contents::default() { Bytes::new() } else { arrays.encode().into() }
 }
 
-pub(crate) fn decode_manifest(bytes: &[u8]) -> Result<Manifest, SheafError> {
+/// The manifest that was stored as `bytes`.
+pub fn decode_manifest(bytes: &[u8]) -> Result<Manifest, SheafError> {
     Manifest::decode(bytes).map_err(|error| Status::Corrupt.because(error.to_string()))
 }
 

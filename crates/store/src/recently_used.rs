@@ -15,6 +15,7 @@ pub struct RecentlyUsed<T> {
 }
 
 impl<T: Clone> RecentlyUsed<T> {
+    /// Holds nothing yet.
     pub fn new(capacity: usize) -> Self {
         Self { capacity, cells: Mutex::default() }
     }
@@ -41,8 +42,14 @@ impl<T: Clone> RecentlyUsed<T> {
 
 #[cfg(test)]
 mod tests {
+    use sheaf_core::{AttemptId, Call, Epoch, RunId};
+
     use super::*;
-    use crate::testing::object;
+
+    fn object(serial: u32) -> ObjectId {
+        let attempt = AttemptId { run: RunId(1), call: Call(1) };
+        ObjectId { attempt, epoch: Epoch(1), serial }
+    }
 
     #[tokio::test]
     async fn the_value_that_was_used_longest_ago_is_opened_again_and_so_is_a_failed_one() {

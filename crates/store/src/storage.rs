@@ -12,9 +12,8 @@ use sheaf_core::image::Segment;
 use sheaf_core::message::aggregator::RunTask;
 use sheaf_core::roster::Roster;
 use sheaf_core::{AttemptId, Epoch, ObjectId, ServerId, SheafError, Status};
-use sheaf_net::Host;
 
-use crate::{Folder, OthersWait, Reader, SegmentReader, SegmentWriter, Servers, Writer};
+use crate::{OthersWait, Reader, SegmentReader, SegmentWriter, Servers, Writer};
 
 /// How an attempt writes. Each store heeds the fields that mean something to it.
 #[derive(Clone, Default)]
@@ -49,7 +48,8 @@ impl Progress {
         Self(Some(Arc::new(listener)))
     }
 
-    pub(crate) fn note_stored(&self, bytes: u64) {
+    /// Tells that so many more `bytes` have been stored.
+    pub fn note_stored(&self, bytes: u64) {
         self.0.iter().for_each(|listener| listener(bytes));
     }
 }
@@ -71,7 +71,8 @@ impl GivenUp {
         Self { attempt, epochs, serials: 0..=u32::MAX }
     }
 
-    pub(crate) fn contains(&self, object: ObjectId) -> bool {
+    /// Whether `object` is one of them.
+    pub fn contains(&self, object: ObjectId) -> bool {
         object.attempt == self.attempt
             && self.epochs.contains(&object.epoch)
             && self.serials.contains(&object.serial)
@@ -138,69 +139,6 @@ pub trait Storage: Send + Sync {
     /// Which object of a grant has waited longest for one call to a file system, and how long.
     fn longest_call(&self, _: AttemptId, _: Epoch) -> Option<(ObjectId, Duration)> {
         None
-    }
-}
-
-/// The folder that `host` saves to, or else these `servers`.
-pub fn open_storage(host: &Host, servers: &Arc<Servers>) -> Arc<dyn Storage> {
-    match Folder::of(host, servers.cluster().stripe) {
-        Some(folder) => Arc::new(folder),
-        None => Arc::new(servers.clone()),
-    }
-}
-
-impl Storage for Folder {
-    fn task_reader(
-        &self,
-        dir: &str,
-        _: BTreeSet<ServerId>,
-        _: OthersWait,
-    ) -> Arc<dyn SegmentReader> {
-        Self::reader(self, dir)
-    }
-
-    fn writer(&self, object: ObjectId, options: WriteOptions) -> Arc<dyn SegmentWriter> {
-        self.new_writer(object, options)
-    }
-
-    fn tried_writer<'a>(
-        &'a self,
-        next_object: &'a (dyn Fn() -> ObjectId + Sync),
-        options: WriteOptions,
-    ) -> NewWriter<'a> {
-        let try_another = move |_| self.new_writer(next_object(), options.clone()).tried();
-        self.first_to_end(try_another).boxed()
-    }
-
-    fn inherit<'a>(
-        &'a self,
-        request: &'a RunTask,
-        segments: &'a [Arc<Segment>],
-        progress: &'a (dyn Fn(u64) + Sync),
-    ) -> BoxFuture<'a, Result<Vec<Arc<Segment>>, SheafError>> {
-        self.take_over(&request.source, &request.target, segments, progress).boxed()
-    }
-
-    fn discard<'a>(&'a self, dir: &'a str, given_up: &'a GivenUp) -> BoxFuture<'a, ()> {
-        let remove = async {
-            if let Err(why) = self.remove_given_up(dir, given_up).await {
-                tracing::info!("files that were given up stay until the commit: {why}");
-            }
-        };
-        remove.boxed()
-    }
-
-    fn read_back<'a>(
-        &'a self,
-        request: &'a RunTask,
-        segments: &'a [Arc<Segment>],
-        progress: &'a (dyn Fn(u64) + Sync),
-    ) -> BoxFuture<'a, Result<(), SheafError>> {
-        self.read_back_segments(&request.target, segments, progress).boxed()
-    }
-
-    fn longest_call(&self, attempt: AttemptId, epoch: Epoch) -> Option<(ObjectId, Duration)> {
-        Self::longest_call(self, attempt, epoch)
     }
 }
 

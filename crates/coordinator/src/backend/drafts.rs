@@ -6,8 +6,8 @@ use async_trait::async_trait;
 use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage, Writers};
 use sheaf_core::image::{Part, Root};
 use sheaf_core::{AttemptId, Checkpoint, FileName, RunId, SheafError};
+use sheaf_folder::Voucher;
 use sheaf_net::InjectedBug;
-use sheaf_store::Voucher;
 
 use crate::Context;
 use crate::attempt::Attempt;

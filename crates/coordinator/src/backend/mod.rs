@@ -18,8 +18,8 @@ use sheaf_core::arrays::Contents;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::records::{File, KeptCheckpoint, Purpose, RunOutcomes};
 use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, Outcome, RunId, SheafError};
+use sheaf_folder::Folder;
 use sheaf_net::Host;
-use sheaf_store::Folder;
 
 pub use self::drafts::Drafts;
 pub(crate) use self::folder::InFolder;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use sheaf_core::timeouts;
+use sheaf_folder::Voucher;
 use sheaf_net::{Backoff, Host, JoinHandle};
-use sheaf_store::Voucher;
 
 /// Answers for a [`Voucher`] until it is dropped. That must be before a close reports a failure.
 pub struct Vouching {

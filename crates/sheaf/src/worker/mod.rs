@@ -19,8 +19,9 @@ use sheaf_core::message::rank::{RunStrand, StrandBytes, StrandProgress, StrandWo
 use sheaf_core::strands::{Room, servers_checksum};
 use sheaf_core::table::Table;
 use sheaf_core::{ByteRange, Cluster, ObjectId};
+use sheaf_folder::open_storage;
 use sheaf_net::{ExtraBuffers, Host, Incoming, Router, Service};
-use sheaf_store::{Encoder, Progress, SegmentReader, Servers, WriteOptions, open_storage};
+use sheaf_store::{Encoder, Progress, SegmentReader, Servers, WriteOptions};
 
 use crate::Format;
 use crate::loan::Lender;

@@ -21,8 +21,9 @@ use sheaf_core::extents::Extents;
 use sheaf_core::image::{Blob, Entry, Segment};
 use sheaf_net::Host;
 
+pub(crate) use self::blocks::encode_again;
 use self::blocks::{Shrunk, block_length, encode_in_place};
-pub(crate) use self::blocks::{encode_again, encoded_footprint, read_encoded};
+pub use self::blocks::{encoded_footprint, read_encoded};
 use self::pacing::{Advice, LOOK_EVERY, Pacing};
 use self::planes::{Aim, Compressor};
 use crate::{SegmentWriter, Window};

@@ -1,13 +1,9 @@
 use proptest::prelude::*;
 use sheaf_core::codec::scramble;
 use sheaf_core::encoded::Codec;
-use sheaf_core::folder::Format;
-use sheaf_core::{ByteRange, Status};
-use sheaf_net::Buffer;
 
 use super::planes::Decompressor;
 use super::*;
-use crate::testing::{TempFolder, extents, object};
 
 const BLOCK: usize = 64 << 10;
 
@@ -111,60 +107,4 @@ proptest! {
         _ = decompressor.decompress(&encoded, &mut block.clone());
         _ = decompressor.decompress(&encoded[..at], &mut block.clone());
     }
-}
-
-async fn put(temp: &TempFolder, bytes: &[u8]) -> Entry {
-    let mut window = Buffer::new(bytes.len()).unwrap();
-    window.copy_from_slice(bytes);
-    let extents = extents(&[(5, bytes.len() as u64)]);
-    let encoder = Encoder::new(&temp.host()).with(Compression::On);
-    let writer = temp.writer(object(0), Format::Segments);
-    let data = encoder.put_window(&*writer, &extents, window).await.unwrap();
-    let segment = encoder.finish(&*writer, &[Entry { extents, data }]).await.unwrap();
-    assert!(segment.shrinkage > 0);
-    temp.reader().entries(&segment).await.unwrap().remove(0)
-}
-
-fn sample_window() -> Vec<u8> {
-    [vec![7; 300], noise(300), words(301, |at| field(at).to_be_bytes())].concat()
-}
-
-#[test]
-fn every_span_of_an_encoded_entry_is_read() {
-    let temp = TempFolder::new();
-    temp.run(async {
-        let bytes = sample_window();
-        let entry = put(&temp, &bytes).await;
-        let reader = temp.reader();
-        for start in (0..bytes.len()).step_by(32) {
-            for length in [1, 127, 128, 500, 2000] {
-                let span = ByteRange::at(start as u64, length);
-                let read = reader.read_entry(&entry, span, None).await.unwrap().concat();
-                assert!(read == bytes[start..bytes.len().min(span.end as usize)], "{span}");
-            }
-        }
-    });
-}
-
-/// The stored bytes match their own checksums here, as they would after a bug in a codec.
-#[test]
-fn a_block_that_does_not_give_what_was_saved_is_corrupt_and_spoils_no_other() {
-    let temp = TempFolder::new();
-    temp.run(async {
-        let whole = put(&temp, &sample_window()).await;
-        for index in [0, 3] {
-            let mut entry = whole.clone();
-            let Blob::Encoded(encoded) = &mut entry.data else { panic!() };
-            encoded.blocks[index].checksum ^= 1;
-            let reader = temp.reader();
-            let read = |block: usize| {
-                reader.read_entry(&entry, ByteRange::at(128 * block as u64, 9), None)
-            };
-            let error = read(index).await.unwrap_err();
-            assert!(
-                error.status == Status::Corrupt && error.message.contains(&object(0).to_string())
-            );
-            read(index + 1).await.unwrap();
-        }
-    });
 }

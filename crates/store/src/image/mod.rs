@@ -7,8 +7,6 @@ mod cached;
 mod indexes;
 mod runs;
 mod stored_window;
-#[cfg(test)]
-mod tests;
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -29,7 +27,7 @@ pub use self::stored_window::StoredWindow;
 use crate::SegmentReader;
 
 /// The stripes' worth of memory for the indexes of an image, unless its user has less to spare.
-const INDEX_STRIPES: u64 = 64;
+pub const INDEX_STRIPES: u64 = 64;
 /// An entry of an index is no smaller where stripes are tiny, so its memory is not scaled below this.
 const LEAST_STRIPE: u64 = 2 << 10;
 /// How many indexes are read side by side, which would otherwise take a round trip each.

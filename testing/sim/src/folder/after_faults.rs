@@ -11,9 +11,9 @@ use sheaf_core::folder::{
     parse_object, rot_note,
 };
 use sheaf_core::{ByteRange, Checkpoint, ObjectId};
+use sheaf_folder::Folder;
 use sheaf_fs::parent_dir;
 use sheaf_net::Host;
-use sheaf_store::Folder;
 
 use super::onlookers::verify;
 use crate::Promise;

@@ -12,8 +12,8 @@ use sheaf_core::folder::{Description, Format};
 use sheaf_core::image::Root;
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
 use sheaf_core::{FileName, Outcome, RunId, SheafError, Status, timeouts};
+use sheaf_folder::StoredDraft;
 use sheaf_net::Backoff;
-use sheaf_store::StoredDraft;
 
 use super::drafts::Newest;
 use super::saving::{objects_of, unless_overtaken};

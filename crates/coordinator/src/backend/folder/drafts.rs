@@ -13,9 +13,9 @@ use sheaf_core::image::{Part, Root};
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::retry::may_pass;
 use sheaf_core::{AttemptId, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
+use sheaf_folder::{DraftUse, Folder, StoredDraft, Voucher, warn_of_unnoted_rot};
 use sheaf_fs::within_from;
 use sheaf_net::Backoff;
-use sheaf_store::{DraftUse, Folder, StoredDraft, Voucher, warn_of_unnoted_rot};
 
 use super::{InFolder, retrying};
 use crate::Context;

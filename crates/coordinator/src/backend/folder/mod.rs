@@ -28,8 +28,8 @@ use sheaf_core::{
     AttemptId, Call, Checkpoint, Epoch, FileName, ObjectId, Outcome, RunId, SheafError, Status,
     timeouts,
 };
+use sheaf_folder::{Folder, Refusal, Save, StoredDraft};
 use sheaf_net::InjectedBug;
-use sheaf_store::{Folder, Refusal, Save, StoredDraft};
 
 use super::{Backend, Progress, SaveIntent};
 use crate::attempt::Attempt;

@@ -4,8 +4,8 @@ use futures::future::try_join;
 use sheaf_core::folder::{Format, Found};
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status, timeouts};
+use sheaf_folder::{Checkpoints, warn_of_unnoted_rot};
 use sheaf_fs::within_from;
-use sheaf_store::{Checkpoints, warn_of_unnoted_rot};
 
 use super::{InFolder, OpenSave, retrying};
 use crate::Context;

@@ -11,7 +11,7 @@ use sheaf_core::image::{Root, Segment};
 use sheaf_core::message::aggregator::Task;
 use sheaf_core::plan::Domains;
 use sheaf_core::{SheafError, Status, timeouts};
-use sheaf_store::Save;
+use sheaf_folder::Save;
 
 use super::inheriting::{bytes_in, is_worth_sharing, tasks_for};
 use super::saving::unless_overtaken;

@@ -5,8 +5,8 @@
 
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{AttemptId, FileName, Outcome, RunId, SheafError, Status};
+use sheaf_folder::StoredDraft;
 use sheaf_format::Stored;
-use sheaf_store::StoredDraft;
 
 use super::{InFolder, retrying};
 use crate::Context;

@@ -9,9 +9,10 @@ use sheaf_core::folder::{Description, Format, Found, flat_image};
 use sheaf_core::image::{Manifest, Root, Segment};
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{AttemptId, ObjectId, Outcome, SheafError, Status};
+use sheaf_folder::Save;
 use sheaf_fs::within_from;
 use sheaf_net::Step;
-use sheaf_store::{Save, Storage, WriteOptions};
+use sheaf_store::{Storage, WriteOptions};
 
 use super::inheriting::{FEW_INHERITED, is_worth_sharing, share_among_nodes};
 use super::read_back::as_spoilt_write;

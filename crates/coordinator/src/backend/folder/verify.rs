@@ -7,8 +7,8 @@ use sheaf_core::folder::Format;
 use sheaf_core::image::{Manifest, Segment};
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{ByteRange, FileName, SheafError, Status};
+use sheaf_folder::{Checkpoints, warn_of_unnoted_rot};
 use sheaf_fs::within_from;
-use sheaf_store::{Checkpoints, warn_of_unnoted_rot};
 
 use super::{InFolder, retrying};
 use crate::backend::Progress;

@@ -9,9 +9,9 @@ use sheaf_core::image::{Manifest, Part, Root};
 use sheaf_core::numbers::is_out_of_service;
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
 use sheaf_core::{AttemptId, Boot, Checkpoint, FileName, Report, RunId, SheafError, timeouts};
+use sheaf_folder::Voucher;
 use sheaf_format::Stored;
 use sheaf_net::Step;
-use sheaf_store::Voucher;
 
 use super::OnServers;
 use crate::attempt::Attempt;

@@ -16,8 +16,8 @@ use sheaf_coordinator::Context;
 use sheaf_core::folder::FromSight;
 use sheaf_core::message::job::{JoinTree, TreePosition};
 use sheaf_core::{RunId, SheafError, Status, timeouts};
+use sheaf_folder::{JobFile, JobFiles};
 use sheaf_net::{Backoff, Host, Peer, Secret};
-use sheaf_store::{JobFile, JobFiles};
 
 use super::{Leader, Meeting};
 

@@ -6,8 +6,8 @@ mod folder;
 use async_trait::async_trait;
 use sheaf_core::message::job::TreePosition;
 use sheaf_core::{RunId, SheafError};
+use sheaf_folder::JobFiles;
 use sheaf_net::Host;
-use sheaf_store::JobFiles;
 
 use self::catalog::InCatalog;
 use self::folder::InFolder;

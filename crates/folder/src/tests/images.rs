@@ -1,20 +1,24 @@
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use proptest::prelude::*;
-use sheaf_core::band::Member;
+use sheaf_core::band::{Band, Member};
+use sheaf_core::extents::Extents;
 use sheaf_core::folder::Format;
-use sheaf_core::image::{Blob, Entry, FileSpan, Index};
-use sheaf_net::Buffer;
+use sheaf_core::image::{Blob, Entry, FileSpan, Index, Manifest, Segment};
+use sheaf_core::{ByteRange, SheafError, Status};
+use sheaf_net::{Budget, Buffer};
+use sheaf_store::{INDEX_STRIPES, Image, SegmentReader};
 
-use super::*;
 use crate::testing::{STRIPE, TempFolder, content, extents, object, put_window};
 
 const SIZE: u64 = 600;
 
-/// An image with a layer for each of `saves`, the oldest first. Save number n writes version n of
+/// A manifest with a layer for each of `saves`, the oldest first. Save number n writes version n of
 /// the file, two extents to a window.
-async fn image(temp: &TempFolder, saves: &[Extents]) -> Image {
+async fn manifest(temp: &TempFolder, saves: &[Extents]) -> Manifest {
     let mut manifest = Manifest::default();
     for (version, save) in (0..).zip(saves) {
         let (writer, mut entries) = (temp.writer(object(version), Format::Segments), vec![]);
@@ -24,7 +28,11 @@ async fn image(temp: &TempFolder, saves: &[Extents]) -> Image {
         }
         manifest.layers.insert(0, vec![Band::whole(writer.finish(&entries, &[]).await.unwrap())]);
     }
-    Image::new(temp.reader(), manifest)
+    manifest
+}
+
+async fn image(temp: &TempFolder, saves: &[Extents]) -> Image {
+    Image::new(temp.reader(), manifest(temp, saves).await)
 }
 
 /// The `wanted` bytes after those saves, with `hole` where none of them wrote.
@@ -59,8 +67,8 @@ proptest! {
         index_stripes in prop::sample::select(&[0, 1, INDEX_STRIPES]),
     ) {
         let temp = TempFolder::new();
-        let Image { reader, manifest, .. } = temp.run(image(&temp, &saves));
-        let image = Image::with_index_memory(reader, manifest, index_stripes);
+        let manifest = temp.run(manifest(&temp, &saves));
+        let image = Image::with_index_memory(temp.reader(), manifest, index_stripes);
         let mut window = vec![0xaa; wanted.bytes() as usize];
         temp.run(image.read_over(&wanted, &wanted, &mut window, &tight_memory())).unwrap();
         prop_assert_eq!(&window, &expected(&saves, &wanted, 0xaa));
@@ -130,9 +138,9 @@ fn a_window_of_many_entries_is_read_as_runs_only_if_they_are_half_stripes() {
 #[test]
 fn two_segments_of_a_band_that_have_the_same_byte_are_corrupt() {
     let temp = TempFolder::new();
-    let layered = temp.run(image(&temp, &[extents(&[(0, 10)]), extents(&[(9, 10)])]));
+    let layered = temp.run(manifest(&temp, &[extents(&[(0, 10)]), extents(&[(9, 10)])]));
     let range = ByteRange::at(0, 19);
-    let members = layered.manifest.bands().flat_map(Band::members).cloned();
+    let members = layered.bands().flat_map(Band::members).cloned();
     let band = vec![Band::new(vec![range], members.collect())];
     let image = Image::new(temp.reader(), Manifest { layers: vec![band] });
     assert_eq!(temp.run(image.list(0, range, 100)).unwrap_err().status, Status::Corrupt);
@@ -272,7 +280,7 @@ impl SegmentReader for Silent {
 #[test]
 fn readers_that_wait_for_one_index_fail_together_and_a_later_one_tries_again() {
     let temp = TempFolder::new();
-    let manifest = temp.run(image(&temp, &[extents(&[(0, SIZE)])])).manifest;
+    let manifest = temp.run(manifest(&temp, &[extents(&[(0, SIZE)])]));
     let servers = Arc::new(Silent::default());
     let image = Image::new(servers.clone(), manifest);
     for reads in 1..=2 {

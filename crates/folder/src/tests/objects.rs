@@ -6,7 +6,7 @@ use sheaf_core::folder::{Format, flat_image};
 use sheaf_core::image::{Blob, Index};
 use sheaf_core::{ByteRange, ObjectId, Status};
 
-use crate::folder::image::unsealed_path;
+use crate::image::unsealed_path;
 use crate::testing::{OBJECTS, TempFolder, attempt, content, extents, object, put_window};
 
 #[test]

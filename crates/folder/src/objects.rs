@@ -8,10 +8,10 @@ use sheaf_core::folder::{group_of, object_path, parse_object};
 use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
 use sheaf_fs::{FileKind, OpenMode, parent_dir};
 use sheaf_net::Buffer;
+use sheaf_store::GivenUp;
 
 use super::Folder;
 use super::afresh::{may_be_stale, unless_absent};
-use crate::GivenUp;
 
 /// Calls to the file system that one process has in flight. Each waits for a round trip.
 pub const AT_ONCE: usize = 32;

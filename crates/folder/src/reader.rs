@@ -16,15 +16,12 @@ use sheaf_core::memory::try_vec;
 use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
 use sheaf_fs::{OpenFile, OpenMode, parent_dir};
 use sheaf_net::{Buffer, ensure_room};
+use sheaf_store::{RecentlyUsed, SegmentReader, decode_manifest, encoded_footprint, read_encoded};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::Folder;
 use super::afresh::may_be_stale;
 use super::objects::for_all;
-use crate::SegmentReader;
-use crate::backend::decode_manifest;
-use crate::encode::{encoded_footprint, read_encoded};
-use crate::recently_used::RecentlyUsed;
 
 const IMPOSSIBLE_ZEROS: usize = 8 << 20;
 

@@ -2,6 +2,8 @@
 
 mod changes;
 mod claims;
+mod encoded;
+mod images;
 mod objects;
 mod reserve;
 mod sweeping;
@@ -77,7 +79,7 @@ impl TempFolder {
             time: 0,
             report: Box::new(Report { checkpoint: Checkpoint(number), ..Report::default() }),
             root: writer
-                .root_with(&Manifest::default(), crate::encode_list(&arrays))
+                .root_with(&Manifest::default(), sheaf_store::encode_list(&arrays))
                 .await
                 .unwrap(),
             arrays: Default::default(),

@@ -14,12 +14,12 @@ use futures::future::OptionFuture;
 use sheaf_core::folder::Mark;
 use sheaf_core::{ByteRange, Checkpoint, SheafError, Status};
 use sheaf_fs::{LateRights, MissedRights, OpenFile, TakenRights};
+use sheaf_store::Image;
 
 use super::afresh::unless_absent;
 use super::change::Change;
 use super::ownership::unless_unreadable;
 use super::read_array_list;
-use crate::Image;
 
 /// What a staged file is.
 #[derive(Clone, Copy)]

@@ -22,6 +22,7 @@ use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, ObjectId, Outcome, Shea
 use sheaf_format::folder::to_file;
 use sheaf_fs::Readers;
 use sheaf_net::{InjectedBug, Step};
+use sheaf_store::GivenUp;
 
 use super::Folder;
 use super::change::{Change, prepared_tickets};
@@ -31,7 +32,6 @@ use super::image::Sealing;
 use super::inherited::Inherited;
 use super::objects::{dirs_of, for_all};
 use super::runs::{Proposal, Verdict};
-use crate::GivenUp;
 
 /// A checkpoint that this process is building.
 pub struct Save {

@@ -10,9 +10,10 @@ use sheaf_core::folder::{FolderOptions, Format, object_path};
 use sheaf_core::image::Entry;
 use sheaf_core::{AttemptId, ByteRange, Call, Epoch, ObjectId, RunId};
 use sheaf_net::os::{Location, Runtime};
+use sheaf_store::{SegmentReader, SegmentWriter};
 use tempfile::TempDir;
 
-use crate::{Folder, SegmentReader, SegmentWriter};
+use crate::Folder;
 
 /// With this stripe, a checksum covers 64 bytes.
 pub const STRIPE: u64 = 1024;

@@ -23,11 +23,11 @@ use sheaf_core::image::Manifest;
 use sheaf_core::{AttemptId, ByteRange, SheafError, Status, timeouts};
 use sheaf_fs::OpenFile;
 use sheaf_net::{Budget, Buffer};
+use sheaf_store::Image;
 
 use super::image_move::Move;
 use super::writer::as_write_error;
 use super::{Folder, Save};
-use crate::Image;
 
 /// Of a copy. A window takes a stripe of memory, and up to as much again while it is read.
 const WINDOWS_AT_ONCE: usize = 4;

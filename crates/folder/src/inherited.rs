@@ -20,9 +20,9 @@ use sheaf_core::image::{Entry, Part, Segment};
 use sheaf_core::{ByteRange, ObjectId, SheafError, Status, timeouts};
 use sheaf_fs::{FileKind, OpenMode};
 use sheaf_net::Buffer;
+use sheaf_store::SegmentReader;
 
 use super::{Folder, Save};
-use crate::SegmentReader;
 
 /// Each takes a stripe of memory, and its index.
 pub(super) const SEGMENTS_AT_ONCE: usize = 8;

@@ -7,7 +7,7 @@ use sheaf_core::folder::Format::{Flat, Segments};
 use sheaf_core::folder::{OWN_DIR, run_dir};
 use sheaf_core::{RunId, Status, timeouts};
 
-use crate::folder::runs::{ALIVE, SUSPECTED};
+use crate::runs::{ALIVE, SUSPECTED};
 use crate::testing::TempFolder;
 
 const HOUR: u64 = 3600;

@@ -13,12 +13,12 @@ use sheaf_core::image::{Blob, FileSpan, Part};
 use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
 use sheaf_fs::{OpenFile, OpenMode};
 use sheaf_net::InjectedBug;
+use sheaf_store::{Progress, SegmentWriter, WriteOptions};
 use tokio::sync::OnceCell;
 
 use super::Folder;
 use super::afresh::may_be_stale;
 use super::image::unsealed_path;
-use crate::{Progress, SegmentWriter, WriteOptions};
 
 /// Checksums in a stripe. A small read fetches one block, and a block takes four bytes of index.
 pub(super) const BLOCKS_PER_STRIPE: u64 = 16;

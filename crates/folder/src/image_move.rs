@@ -9,11 +9,11 @@ use std::io::ErrorKind;
 use sheaf_core::image::Manifest;
 use sheaf_core::{ByteRange, SheafError, timeouts};
 use sheaf_fs::{OpenFile, OpenMode};
+use sheaf_store::Image;
 
 use super::Save;
 use super::image::Sealing;
 use super::writer::BLOCKS_PER_STRIPE;
-use crate::Image;
 
 /// An image is moved in about so many parts, and needs room for one.
 const PARTS: usize = 64;

@@ -29,11 +29,11 @@ use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{AttemptId, ByteRange, Checkpoint, FileName, SheafError, Status};
 use sheaf_fs::{FileKind, OpenFile, OpenMode, parent_dir};
 use sheaf_net::{Budget, Buffer};
+use sheaf_store::{Image, SegmentReader};
 
 use super::afresh::unless_absent;
 use super::change::{Change, prepared_tickets};
 use super::{Checkpoints, Folder, Save};
-use crate::{Image, SegmentReader};
 
 /// In a checkpoint's directory, a file with the mark of an image that cannot carry one itself.
 const MARK_BESIDE: &str = "image-mark";

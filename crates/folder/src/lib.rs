@@ -64,8 +64,11 @@ mod reserve;
 mod runs;
 mod save;
 mod spare;
+mod storage;
 mod stuck;
 mod sweep;
+#[cfg(test)]
+mod testing;
 #[cfg(test)]
 mod tests;
 mod unannounced;
@@ -97,6 +100,7 @@ pub use self::draft_place::DraftUse;
 pub use self::job_files::{JobFile, JobFiles};
 pub use self::refusal::Refusal;
 pub use self::save::Save;
+pub use self::storage::open_storage;
 pub use self::vouching::Voucher;
 
 /// One process's access to a folder. Clones share their work in the background.
