@@ -2,8 +2,10 @@
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use sheaf_core::fingerprint::Fingerprint;
 use sheaf_core::layers::stack;
-use sheaf_core::message::aggregator::Done;
+use sheaf_core::message::aggregator::{Done, Task};
+use sheaf_core::message::post::Pass;
 use sheaf_core::testing::{KEY, cluster, segment};
 use sheaf_core::{AttemptId, NodeId};
 
