@@ -26,6 +26,7 @@ mod ids;
 pub mod image;
 pub mod last_seen;
 pub mod layers;
+pub mod layout;
 pub mod listing;
 pub mod memory;
 pub mod message;

@@ -8,8 +8,7 @@
 use std::sync::Arc;
 
 use sheaf_core::arrays::{Block, Contents, Inventory, Metadata, Rows};
-use sheaf_core::digest::Digest;
-use sheaf_core::table::Table;
+use sheaf_core::layout::Layout;
 use sheaf_core::{Outcome, Rank, SheafError, Status};
 use sheaf_net::ensure_room;
 use xxhash_rust::xxh3::Xxh3;
@@ -110,23 +109,15 @@ pub(crate) async unsafe fn call_with_rows(
     arguments: CallArguments<'_>,
     blocks: Result<Vec<Rows>, SheafError>,
 ) -> Outcome {
-    let counted = blocks.and_then(|blocks| {
-        match blocks.iter().map(Rows::remaining).fold(0, u64::saturating_add) {
-            count @ ..=MAX_ROWS => Ok((blocks, count as usize)),
-            count => {
-                Err(invalid(format!("its blocks have {count} rows, and the limit is {MAX_ROWS}")))
-            }
-        }
+    let checked = blocks.and_then(|blocks| match Layout::Boxes(&blocks).piece_count() {
+        ..=MAX_ROWS => Ok(blocks),
+        count => Err(invalid(format!("its blocks have {count} rows, and the limit is {MAX_ROWS}"))),
     });
-    let (blocks, count) = match counted {
-        Ok(counted) => counted,
+    let blocks = match checked {
+        Ok(blocks) => blocks,
         Err(error) => return member.refuse(error).await,
     };
-    // The label keeps rows apart from a list of pieces that has the same bytes.
-    let digest = Digest::of_items([("rows", &blocks)]);
-    let build = |size, overlaps| Table::new(blocks.into_iter().flatten(), count, size, overlaps);
-    let memory = Arc::new(Borrowed { start: 0 });
-    member.call_with(arguments, digest, count, build, memory).await
+    member.call_on(arguments, Layout::Boxes(&blocks), Arc::new(Borrowed { start: 0 })).await
 }
 
 #[cfg(test)]

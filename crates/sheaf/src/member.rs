@@ -11,6 +11,7 @@ use futures::future::OptionFuture;
 use sheaf_catalog::Recollection;
 use sheaf_coordinator::Context;
 use sheaf_core::digest::Digest;
+use sheaf_core::layout::Layout;
 use sheaf_core::memory::{NoMemory, try_vec};
 use sheaf_core::message::job::{Arrive, Describe, Enter, Greet, JobChoices, Leave, Welcome};
 use sheaf_core::message::rank::OfferCores;
@@ -46,6 +47,11 @@ struct LastPieces {
 pub fn list_with_room_for(count: usize) -> Result<Vec<Piece>, SheafError> {
     let room = ensure_room(count.saturating_mul(size_of::<Piece>()));
     room.and_then(|()| try_vec(count)).map_err(|error| error.needed_for("its list of pieces"))
+}
+
+fn table_of(layout: Layout<'_>, size: u64, overlaps: Overlaps) -> Result<Table, BadPiece> {
+    ensure_room(Table::footprint(layout.piece_count() as usize))?;
+    layout.table(size, overlaps)
 }
 
 /// One rank of a job, on any [`sheaf_net::Machine`].
@@ -137,36 +143,17 @@ impl Member {
         pieces: &[Piece],
         memory: Arc<dyn RankMemory>,
     ) -> Outcome {
-        self.call_on(arguments, pieces, Arc::new(memory)).await
+        self.call_on(arguments, Layout::Pieces(pieces), Arc::new(memory)).await
     }
 
-    /// As [`Self::call`], with `pieces` whose positions in `source` follow each other from zero.
+    /// Makes a collective call on the bytes of `source` that `layout` places in the file.
     pub async fn call_on(
         &mut self,
         arguments: CallArguments<'_>,
-        pieces: &[Piece],
+        layout: Layout<'_>,
         source: Arc<dyn Source>,
     ) -> Outcome {
-        let digest = Digest::of_bytes(bytemuck::cast_slice(pieces));
-        let build = |size, overlaps| Table::of_buffer(pieces, size, overlaps);
-        self.call_with(arguments, digest, pieces.len(), build, source).await
-    }
-
-    /// Makes a collective call with the table of `count` pieces that `build` gives. If the last
-    /// call had the same `digest`, its table is used again, and `build` is not called.
-    pub async fn call_with(
-        &mut self,
-        arguments: CallArguments<'_>,
-        digest: Digest,
-        count: usize,
-        build: impl FnOnce(u64, Overlaps) -> Result<Table, BadPiece>,
-        source: Arc<dyn Source>,
-    ) -> Outcome {
-        let build = |size, overlaps| {
-            ensure_room(Table::footprint(count))?;
-            build(size, overlaps)
-        };
-        let (summary, table) = match self.describe(arguments, digest, build, &*source).await {
+        let (summary, table) = match self.describe(arguments, layout, &*source).await {
             Ok(described) => described,
             Err(error) => return self.enter(Some(Err(error))).await,
         };
@@ -209,8 +196,7 @@ impl Member {
     async fn describe(
         &mut self,
         arguments: CallArguments<'_>,
-        digest: Digest,
-        build: impl FnOnce(u64, Overlaps) -> Result<Table, BadPiece>,
+        layout: Layout<'_>,
         source: &dyn Source,
     ) -> Result<(CallSummary, Arc<Table>), SheafError> {
         let intent = arguments.check().map_err(|error| self.name_rank_in(error))?;
@@ -222,6 +208,7 @@ impl Member {
             }
             Intent::Load { .. } | Intent::Barrier => (MAX_FILE_SIZE, Overlaps::Allow),
         };
+        let digest = layout.digest();
         // The old table is dropped before a new one is built.
         let repeated = self
             .last_pieces
@@ -230,7 +217,7 @@ impl Member {
         let last = match repeated {
             Some(last) => last,
             None => {
-                let table = build(size, overlaps).map_err(|bad| {
+                let table = table_of(layout, size, overlaps).map_err(|bad| {
                     let status = match bad {
                         BadPiece::NoMemory(_) => Status::NoMemory,
                         _ => Status::Invalid,

@@ -12,7 +12,7 @@ use sheaf_core::ByteRange;
 use sheaf_core::image::Segment;
 use sheaf_net::{Buffer, JoinHandle};
 
-use super::batch::MemorySpan;
+use super::MemorySpan;
 use super::ranges::JoinedRanges;
 use super::session::Session;
 use crate::{RankMemory, SheafError};

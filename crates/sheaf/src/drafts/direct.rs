@@ -13,7 +13,7 @@ use sheaf_core::image::{Index, Manifest};
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_store::Image;
 
-use super::batch::MemorySpan;
+use super::MemorySpan;
 use super::cache::CachingReader;
 use super::fetch::{WINDOW, fetch};
 use super::ranges::JoinedRanges;

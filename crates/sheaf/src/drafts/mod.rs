@@ -10,7 +10,6 @@
 
 mod allowance;
 mod append;
-mod batch;
 mod cache;
 mod direct;
 mod fetch;
@@ -27,11 +26,11 @@ pub use sheaf_core::codec::{decode, encode};
 pub use sheaf_core::draft::{FIRST_REVISION, JobDraft, Revision};
 pub use sheaf_core::image::Segment;
 pub use sheaf_core::layers::MAX_DEPTH;
+pub use sheaf_core::layout::{MemorySpan, SpanBatch};
 pub use sheaf_core::{ByteRange, FileName, MAX_FILE_SIZE, RunId};
 use sheaf_net::os::variables::environment;
 
 pub use self::append::Appender;
-pub use self::batch::{MemorySpan, SpanBatch};
 pub use self::direct::DirectReader;
 pub use self::session::Session;
 use crate::launcher::JobLauncher;

@@ -9,16 +9,16 @@ use parking_lot::Mutex;
 use sheaf_coordinator::{Context, Departure, StoreClient};
 use sheaf_core::codec::encode;
 use sheaf_core::draft::JobDraft;
+use sheaf_core::layout::Layout;
 use sheaf_core::summary::Intent;
-use sheaf_core::table::Table;
 use sheaf_core::{FileName, RunId, timeouts};
 use sheaf_net::os::variables::environment;
 use sheaf_net::os::{Runtime, Site};
 use sheaf_net::{Backoff, JoinHandle};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
+use super::SpanBatch;
 use super::allowance::Allowance;
-use super::batch::SpanBatch;
 use super::cache::{self, Cache};
 use super::stream::ReadStream;
 use crate::exiting::{block_on, on_a_live_thread};
@@ -270,10 +270,8 @@ impl Session {
         batch: &SpanBatch,
         memory: Arc<dyn RankMemory>,
     ) -> Outcome {
-        let build = |size, overlaps| Table::new(batch.spans(), batch.count, size, overlaps);
         let arguments = CallArguments::Draft(intent);
-        let call =
-            member.call_with(arguments, batch.digest(), batch.count, build, Arc::new(memory));
+        let call = member.call_on(arguments, Layout::Series(batch), Arc::new(memory));
         self.permits.calls.update(|calls| *calls += 1);
         let outcome = self.wait(call);
         self.permits.calls.update(|calls| *calls -= 1);

@@ -12,6 +12,7 @@ use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use sheaf_core::arrays::Contents;
+use sheaf_core::layout::Layout;
 use sheaf_core::table::MAX_BUFFER;
 use sheaf_core::{Checkpoint, Outcome, Piece, Rank, SheafError, Status};
 use sheaf_net::SpareMemory;
@@ -244,5 +245,5 @@ async unsafe fn call_with_buffer<S: Source + 'static>(
         let why = format!("its pieces have {needed} bytes, but its buffer has {length}");
         return member.refuse(Status::Invalid.because(why)).await;
     }
-    member.call_on(arguments, pieces, Arc::new(source(Borrowed { start }))).await
+    member.call_on(arguments, Layout::Pieces(pieces), Arc::new(source(Borrowed { start }))).await
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use sheaf_core::layout::Layout;
 use sheaf_core::{Checkpoint, Outcome, Piece, Rank, Status};
 use sheaf_net::os::Location;
 
@@ -50,7 +51,7 @@ async fn make_calls(member: &mut Member, rank: u32, rows: u64) {
     let mut call = async |arguments, pieces: &[Piece], fails: bool| -> Outcome {
         let left = if fails && rank == 1 { own.len() / 2 } else { usize::MAX };
         device.bytes_left.store(left, Relaxed);
-        member.call_on(arguments, pieces, device.clone()).await
+        member.call_on(arguments, Layout::Pieces(pieces), device.clone()).await
     };
     let is_refused_for = |outcome: Outcome, why: &str| {
         let error = outcome.unwrap_err();

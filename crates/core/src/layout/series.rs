@@ -4,11 +4,10 @@
 //! so there is no room for a second list. MPI-IO's file views are mostly made of evenly spaced
 //! spans, and those are kept as one series.
 
-use sheaf_core::digest::Digest;
-
 use crate::Piece;
+use crate::digest::Digest;
 
-/// A piece, and its position in a [`crate::RankMemory`].
+/// A piece, and its position in a rank's memory.
 pub type MemorySpan = (Piece, u64);
 
 /// An access with more spans than this, or more series, takes several calls.
