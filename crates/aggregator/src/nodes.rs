@@ -68,7 +68,7 @@ impl Redials<'_> {
     /// Waits until the next try is due, or gives `error` back if there is to be none.
     pub async fn wait_or_fail(&mut self, error: AggregatorError) -> Result<(), AggregatorError> {
         let now = self.host.now();
-        let waited = now - *self.first_failure.get_or_insert(now);
+        let waited = now.saturating_sub(*self.first_failure.get_or_insert(now));
         if !matches!(error, AggregatorError::Unreachable(..)) || waited >= self.patience {
             return Err(error);
         }
@@ -277,7 +277,7 @@ impl Nodes {
     ) -> Result<T, AggregatorError> {
         let (_unanswered, asked) = (self.stalls.count_request(node), self.host.now());
         let answer = answer.await?;
-        self.stalls.note_answer(self.host.now() - asked, self.suspect_after);
+        self.stalls.note_answer(self.host.now().saturating_sub(asked), self.suspect_after);
         Ok(answer)
     }
 

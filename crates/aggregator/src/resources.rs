@@ -100,7 +100,7 @@ impl Resources {
     pub fn late_file(&self, grant: &CheckGrant) -> Option<(ObjectId, Duration)> {
         let own = self.storage.longest_call(grant.attempt, grant.epoch);
         let of_ranks = self.strand_clocks.last_move(grant);
-        let of_ranks = of_ranks.map(|(object, at)| (object, self.host.now() - at));
+        let of_ranks = of_ranks.map(|(object, at)| (object, self.host.now().saturating_sub(at)));
         own.into_iter().chain(of_ranks).max_by_key(|(_, waited)| *waited)
     }
 

@@ -177,7 +177,7 @@ impl<'a> StrandedTask<'a> {
         };
         let done = done?;
         on_clock.note_success();
-        self.finished.lock().note(strand.bytes, self.resources.host.now() - began);
+        self.finished.lock().note(strand.bytes, self.resources.host.now().saturating_sub(began));
         self.counter.count(done.bytes.saturating_sub(counted.moved));
         Ok(done)
     }

@@ -353,6 +353,6 @@ impl<'a> RunningCall<'a> {
 
     fn end_phase(&mut self) -> Duration {
         let now = self.attempt.context.host.now();
-        now - std::mem::replace(&mut self.phase_began, now)
+        now.saturating_sub(std::mem::replace(&mut self.phase_began, now))
     }
 }

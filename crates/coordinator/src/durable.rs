@@ -90,7 +90,7 @@ impl Attempt<'_> {
         let mut rounds = 0;
         loop {
             // This grows with each round, so a server that is only slow is in time in the end.
-            let spent = self.report.phases.transfer + (self.context.host.now() - began);
+            let spent = self.report.phases.transfer + self.context.host.now().saturating_sub(began);
             self.avoided = &avoided_before | &machine.servers_to_avoid();
             self.once_late = &machine.only_late_servers() - &avoided_before;
             let mut round = Round { machine, saves, findings: &mut findings, spent };
@@ -126,7 +126,7 @@ impl Attempt<'_> {
                     let rebuild_began = self.context.host.now();
                     let results = self.rebuild(machine, lost, saves).await;
                     if let Some((server, _)) = lost.first() {
-                        let took = self.context.host.now() - rebuild_began;
+                        let took = self.context.host.now().saturating_sub(rebuild_began);
                         self.report.note_late_server(*server, took);
                     }
                     results.map(Event::Rebuilt)

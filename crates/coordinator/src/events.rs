@@ -67,8 +67,8 @@ pub fn task_done(
         worker = grant.aggregator,
         node = node.map(|node| node.0),
         bytes,
-        from_seconds = (grant.since - period.start).as_secs_f64(),
-        to_seconds = (period.end - period.start).as_secs_f64(),
+        from_seconds = grant.since.saturating_sub(period.start).as_secs_f64(),
+        to_seconds = period.end.saturating_sub(period.start).as_secs_f64(),
         "a task is done"
     );
 }

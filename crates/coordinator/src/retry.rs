@@ -113,7 +113,7 @@ impl<'a> RetryPolicy<'a> {
     fn state(&self) -> MutexGuard<'_, State> {
         let mut state = self.state.lock();
         let now = self.context.host.now();
-        let elapsed = now - std::mem::replace(&mut state.advanced_at, now);
+        let elapsed = now.saturating_sub(std::mem::replace(&mut state.advanced_at, now));
         let is_in_touch = state.overdue == 0;
         state.clock.advance(elapsed, is_in_touch);
         if state.clock.lacks_anything() {
@@ -125,7 +125,7 @@ impl<'a> RetryPolicy<'a> {
     /// How long ago the attempt first lacked anything. Promise 7's minute may have begun then.
     pub fn time_since_first_lack(&self) -> Duration {
         let since = self.state().lacking_since;
-        since.map_or(Duration::ZERO, |since| self.context.host.now() - since)
+        since.map_or(Duration::ZERO, |since| self.context.host.now().saturating_sub(since))
     }
 
     /// How many tries have failed so far, of all the attempt's steps and tasks.

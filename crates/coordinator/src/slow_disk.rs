@@ -44,7 +44,7 @@ fn outlier(mut times: Vec<(Duration, ServerId)>) -> Option<(ServerId, Duration)>
     times.sort_unstable();
     let (longest, server) = times.pop()?;
     let (usual, _) = *times.get(times.len() / 2)?;
-    (longest - usual > usual / 2).then_some((server, longest - usual))
+    (longest.saturating_sub(usual) > usual / 2).then_some((server, longest.saturating_sub(usual)))
 }
 
 #[cfg(test)]

@@ -152,7 +152,7 @@ impl Placement {
     pub fn ended(&mut self, ticket: Ticket, answered: bool, now: Duration) {
         let Some(candidate) = self.find(ticket.server) else { return };
         candidate.in_flight -= 1;
-        let sample = (now - ticket.since).as_secs_f64() / f64::from(ticket.queued);
+        let sample = now.saturating_sub(ticket.since).as_secs_f64() / f64::from(ticket.queued);
         let known = candidate.pace(now).unwrap_or(sample);
         let pace = if answered { 0.75 * known + 0.25 * sample } else { known.max(sample) };
         candidate.pace = Some((pace, now));
@@ -171,7 +171,7 @@ impl Placement {
     pub fn is_late(&mut self, server: ServerId, began: Duration, now: Duration) -> bool {
         // This is remembered, because the first group that hedges makes another domain busy.
         if let Some((domain, since)) = self.sole_busy
-            && now >= since + timeouts::sole_straggler_hedge(now - began)
+            && now >= since + timeouts::sole_straggler_hedge(now.saturating_sub(began))
         {
             self.late = Some((domain, now));
         }

@@ -231,7 +231,7 @@ impl RefusalClock {
         let limit = if (lack, self.lack) == (Lack::Room, Lack::Room) { full } else { failing };
         // A cut may have used the time up, and the attempt has yet to make room.
         let is_newly_full = earlier == Lack::Service && lack != Lack::Service;
-        let most = if is_newly_full { limit - full } else { failing };
+        let most = if is_newly_full { limit.saturating_sub(full) } else { failing };
         self.failing.values_mut().for_each(|time| *time = most.min(*time));
         !self.unsettled_for.is_zero() || self.failing.values().all(|time| *time < limit)
     }

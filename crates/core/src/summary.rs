@@ -121,7 +121,7 @@ impl LastEntry {
     fn merge(self, other: Self) -> Self {
         let (early, late) =
             if self.heard_at <= other.heard_at { (self, other) } else { (other, self) };
-        let waited = early.waited.saturating_add(late.heard_at - early.heard_at);
+        let waited = early.waited.saturating_add(late.heard_at.saturating_sub(early.heard_at));
         Self { waited: waited.max(late.waited), ..late }
     }
 }

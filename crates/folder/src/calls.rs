@@ -31,7 +31,7 @@ impl Folder {
         let is_of_grant =
             |(_, object): &&FileCall| (object.attempt, object.epoch) == (attempt, epoch);
         let (began, object) = *self.calls.lock().iter().filter(is_of_grant).min()?;
-        Some((object, self.host.now() - began))
+        Some((object, self.host.now().saturating_sub(began)))
     }
 }
 

@@ -164,7 +164,8 @@ impl Folder {
             .looks
             .update(|looks| looks.insert(looking.subject.clone(), Look::GivenUp { since }));
         let host = self.host.clone();
-        self.host.spawn(look.map(move |_| looking.end_late(host.now() - since)).boxed());
+        self.host
+            .spawn(look.map(move |_| looking.end_late(host.now().saturating_sub(since))).boxed());
         Err(Late)
     }
 

@@ -257,7 +257,8 @@ impl State {
     }
 
     fn depth_at(&self, now: Duration) -> u64 {
-        let is_overdue = self.running.values().next().is_some_and(|at| self.is_slow(now - *at));
+        let is_overdue =
+            self.running.values().next().is_some_and(|at| self.is_slow(now.saturating_sub(*at)));
         let least = self.least_depth(now);
         if is_overdue { least } else { self.depth.max(least) }
     }
@@ -275,7 +276,7 @@ impl State {
 
     fn end(&mut self, number: u64, bytes: u64, done_at: Option<Duration>) {
         if let (Some(began), Some(ended)) = (self.running.remove(&number), done_at) {
-            self.adjust_depth(ended - began, ended);
+            self.adjust_depth(ended.saturating_sub(began), ended);
         }
         self.running_bytes -= bytes;
     }
@@ -386,7 +387,7 @@ mod tests {
                 self.host.sleep(CROWDED_FOR * 2).await;
                 let began = self.host.now();
                 small.await;
-                (self.host.now() - began).div_duration_f64(STRIPE_TIME) as u32
+                self.host.now().saturating_sub(began).div_duration_f64(STRIPE_TIME) as u32
             };
             tokio::join!(biased; timed, join_all((0..400).map(|_| self.request(large, STRIPE)))).0
         }

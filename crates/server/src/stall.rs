@@ -92,7 +92,7 @@ impl StallTimer {
             return Duration::ZERO;
         }
         let now = self.host.now();
-        let elapsed = now - std::mem::replace(&mut state.counted_at, now);
+        let elapsed = now.saturating_sub(std::mem::replace(&mut state.counted_at, now));
         // A gap much longer than a tick means that the process was not running.
         state.stall += elapsed.min(2 * self.limit / TICKS);
         state.stall

@@ -302,7 +302,7 @@ async fn a_job_with_a_slow_node_gives_up_its_windows_once_and_then_holds_up_no_o
             host.sleep(Duration::from_secs(5)).await;
             let began = host.now();
             quick.task(call, load).await.unwrap();
-            let took = host.now() - began;
+            let took = host.now().saturating_sub(began);
             // Its 256 parcels alone take over 2 s.
             assert!(took < Duration::from_secs(4), "call {call} took {took:?}");
         }

@@ -148,7 +148,7 @@ impl EmbeddedServer {
         let began = self.host.now();
         let swapped = self.catalog.swap(&incoming.request).await;
         let mut usage = self.usage.lock();
-        usage.swapping += self.host.now() - began;
+        usage.swapping += self.host.now().saturating_sub(began);
         match swapped {
             Ok(true) => usage.applied += 1,
             Ok(false) => usage.conflicts += 1,

@@ -170,7 +170,7 @@ impl Others<'_> {
             let pair = best_pair(&disks).filter(|pair| pair.ahead == own.member);
             let is_partner = |other: &Waiting| pair.is_some_and(|p| p.behind == other.disk.member);
             if let Some(found) = waiting.into_iter().find(is_partner).zip(pair) {
-                let waited = asked - *first_seen.get_or_insert(asked);
+                let waited = asked.saturating_sub(*first_seen.get_or_insert(asked));
                 if are_all_present || waited >= timeouts::ETCD_THIRD_MEMBER {
                     return found;
                 }

@@ -167,7 +167,7 @@ impl Ledger {
                     needs.map(|needs| Unconfirmed { head, written, needs, denies_checkpoint }),
                 ));
             }
-            let took = self.host.now() - began;
+            let took = self.host.now().saturating_sub(began);
             // Between two tries, since a renewal beside one would make it lose.
             if self.host.now() >= renewed_at + timeouts::DECIDING_RENEWAL {
                 self.renew_while_deciding().await?;
@@ -281,7 +281,7 @@ impl Ledger {
                 *since = None;
                 return answer;
             }
-            match began - *since.get_or_insert(began) >= patience {
+            match began.saturating_sub(*since.get_or_insert(began)) >= patience {
                 true => Ok(Err(CatalogError::NoQuorum.into())),
                 false => answer,
             }

@@ -194,7 +194,7 @@ impl Ledger {
         let began = self.host.now();
         let is_fresh = |safeguard: &Safeguard| match *safeguard {
             Safeguard::PromptCopies { look_took, looked_at } => {
-                began - looked_at < timeouts::copies_after_look(look_took)
+                began.saturating_sub(looked_at) < timeouts::copies_after_look(look_took)
             }
             Safeguard::Copies | Safeguard::Warning => true,
         };
@@ -206,7 +206,7 @@ impl Ledger {
             return Ok(Safeguard::Warning);
         }
         let looked_at = self.host.now();
-        Ok(Safeguard::PromptCopies { look_took: looked_at - began, looked_at })
+        Ok(Safeguard::PromptCopies { look_took: looked_at.saturating_sub(began), looked_at })
     }
 
     fn limit_for_copies(&self, safeguard: Safeguard) -> Option<Duration> {

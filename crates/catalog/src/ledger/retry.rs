@@ -75,7 +75,7 @@ impl Ledger {
                 }
                 result => return Ok(result?),
             }
-            waited += (self.host.now() - began).min(timeouts::CATALOG_CALL);
+            waited += self.host.now().saturating_sub(began).min(timeouts::CATALOG_CALL);
         }
     }
 

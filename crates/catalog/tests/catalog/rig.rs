@@ -153,7 +153,7 @@ impl Rig {
             if let Some(value) = attempt().await {
                 return value;
             }
-            assert!(self.host.now() - began < FOR_EVER, "it never happened");
+            assert!(self.host.now().saturating_sub(began) < FOR_EVER, "it never happened");
             self.host.sleep(Duration::from_millis(10)).await;
         }
     }

@@ -103,7 +103,7 @@ async fn time_to_refuse(is_replaced: bool) -> Duration {
     let began = context.host.now();
     let error = access.revise(old, &mut change).await.unwrap_err();
     assert_eq!(error.status, Status::Unavailable, "{error}");
-    context.host.now() - began
+    context.host.now().saturating_sub(began)
 }
 
 #[tokio::test(start_paused = true)]

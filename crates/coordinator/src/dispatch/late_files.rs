@@ -46,7 +46,11 @@ impl LateFiles {
 
     pub fn finished(&mut self, grant: Grant, task: &PlannedTask, now: Duration) {
         if let Some(bytes) = bytes_to_write(task) {
-            self.rule.finished(grant.task, bytes, now - grant.since.max(self.jam_ended));
+            self.rule.finished(
+                grant.task,
+                bytes,
+                now.saturating_sub(grant.since.max(self.jam_ended)),
+            );
         }
     }
 }
@@ -77,7 +81,7 @@ impl Dispatch<'_, '_> {
         let bytes = saves.iter().map(|(_, bytes)| *bytes).fold(0, u64::saturating_add);
         files.running = Running { tasks: saves.len(), bytes };
         saves.retain(|(grant, bytes)| {
-            now - grant.since >= files.rule.limit(grant.task, *bytes, files.running)
+            now.saturating_sub(grant.since) >= files.rule.limit(grant.task, *bytes, files.running)
         });
         saves.into_iter().map(|(grant, _)| grant).collect()
     }

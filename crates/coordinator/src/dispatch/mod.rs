@@ -358,7 +358,7 @@ impl Dispatch<'_, '_> {
         if ends_races {
             self.attempt.cleanup.note_waste();
             // Races that fill the store again thus take an ever smaller part of the time.
-            let rivals = self.schedule.end_races(now - self.started);
+            let rivals = self.schedule.end_races(now.saturating_sub(self.started));
             self.withdraw_rivals(rivals);
         }
         if is_turned_away {
@@ -397,7 +397,8 @@ impl Dispatch<'_, '_> {
     /// Notes the slowest aggregator in the report, and gives the results.
     fn finish(self) -> Vec<TaskResult> {
         self.fencer.detach();
-        let rate = |bytes, last: Duration| bytes as f64 / (last - self.started).as_secs_f64();
+        let rate =
+            |bytes, last: Duration| bytes as f64 / last.saturating_sub(self.started).as_secs_f64();
         let busy = self.output.iter().filter(|(_, (bytes, _))| *bytes > 0);
         let rates = busy.map(|(index, (bytes, last))| (rate(*bytes, *last) as u64, *index));
         if let Some((rate, index)) = rates.min() {

@@ -61,7 +61,9 @@ impl LastLate {
 
     fn report(self, attempt: &mut Attempt) {
         if let Some((server, since)) = self.0 {
-            attempt.report.note_late_server(server, attempt.context.host.now() - since);
+            attempt
+                .report
+                .note_late_server(server, attempt.context.host.now().saturating_sub(since));
         }
     }
 }
@@ -92,8 +94,9 @@ impl Attempt<'_> {
             holds_on.store(can_hedge, Relaxed);
             let is_time = can_hedge.then(|| until_hedge(context, answers, findings, began, cost));
             let narrow_after = (round.machine.may_hedge() && !can_hedge).then(|| {
-                answers
-                    .narrowing_hedge_after(context.host.now() - began, || self.servers_to_avoid())
+                answers.narrowing_hedge_after(context.host.now().saturating_sub(began), || {
+                    self.servers_to_avoid()
+                })
             });
             let is_time_to_narrow = narrow_after.flatten().map(|time| context.host.sleep(time));
             let is_time = is_time.map(Either::Left).or(is_time_to_narrow.map(Either::Right));
@@ -219,8 +222,8 @@ fn until_hedge<'c>(
     // The writers have waited for such a server already. The ranks' bytes are cheap to write again.
     let is_known = cost.is_from_ranks && answers.awaited().iter().all(|it| servers.was_late(*it));
     let for_answer = match is_known {
-        true => (host.now() - began).max(cost.grace) / 4,
-        false => answers.hedge_after(host.now() - began, cost),
+        true => host.now().saturating_sub(began).max(cost.grace) / 4,
+        false => answers.hedge_after(host.now().saturating_sub(began), cost),
     };
     let awaited = answers.awaited().clone();
     async move {
@@ -235,11 +238,11 @@ fn until_hedge<'c>(
 /// silent, or its disk had stalled before. Waiting any longer for those would be in vain.
 async fn until_unwell(context: &Context, awaited: BTreeSet<ServerId>, began: Duration) {
     let Context { host, servers, .. } = context;
-    let grace = (host.now() - began).max(timeouts::LATE_SEAL_GRACE);
+    let grace = host.now().saturating_sub(began).max(timeouts::LATE_SEAL_GRACE);
     host.sleep(grace / 2).await;
     let is_unwell = |server| async move {
         let health = host.timeout(grace, servers.ask(server, Probe)).await.flatten();
-        health.is_none_or(|health| health.disk_stall > host.now() - began)
+        health.is_none_or(|health| health.disk_stall > host.now().saturating_sub(began))
     };
     if join_all(Vec::from_iter(awaited.into_iter().map(is_unwell))).await.contains(&false) {
         std::future::pending().await

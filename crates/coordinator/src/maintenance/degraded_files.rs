@@ -85,7 +85,7 @@ impl DegradedFiles {
         self.down_since = down.into_iter().map(since).collect();
         let may_return = |server| {
             let since = self.down_since.get(server);
-            since.is_some_and(|since| (now - *since).as_secs_f64() < grace_seconds)
+            since.is_some_and(|since| now.saturating_sub(*since).as_secs_f64() < grace_seconds)
         };
         checked.retain(|name| {
             self.files.get(name).is_some_and(|file| !file.servers.iter().all(may_return))

@@ -257,7 +257,8 @@ async fn rebuild_and_commit(
         Ok(())
     };
     let rebuilt = attempt.commit(name, use_new_roots).await?.rebuilt;
-    let (id, seconds) = (attempt.id, (attempt.context.host.now() - began).as_secs_f64());
+    let (id, seconds) =
+        (attempt.id, attempt.context.host.now().saturating_sub(began).as_secs_f64());
     tracing::info!(event = "repair", attempt = %id, file = %name, rebuilt, seconds, "repaired");
     Ok(true)
 }

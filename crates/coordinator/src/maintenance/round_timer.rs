@@ -54,7 +54,7 @@ impl RoundTimer {
             let ticks = FULL_CHECK_TICKS.max((files / FILES_A_TICK) as u32);
             self.full_check_at = now + self.tick * ticks;
         }
-        (now - round.began).min(self.tick * REST_TICKS)
+        now.saturating_sub(round.began).min(self.tick * REST_TICKS)
     }
 }
 

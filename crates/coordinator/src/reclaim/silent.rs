@@ -69,7 +69,7 @@ mod tests {
         };
         let wait = async {
             let has_ended = context.outwait_silent_attempts(own).await;
-            (has_ended, (context.host.now() - began).as_secs())
+            (has_ended, context.host.now().saturating_sub(began).as_secs())
         };
         tokio::join!(wait, happen).0
     }

@@ -73,7 +73,7 @@ pub const RENDEZVOUS_CHECK: Duration = Duration::from_millis(500);
 /// After an outage of the catalog of this length, the root assumes that other nodes have given up
 /// joining. They wait for [`job_link_silence`], and the root may have seen the outage late.
 pub fn rendezvous_outage(silence: Duration) -> Duration {
-    job_link_silence(silence) - 2 * RENDEZVOUS_CHECK
+    job_link_silence(silence).saturating_sub(2 * RENDEZVOUS_CHECK)
 }
 
 /// In a folder, the pause before a joining leader tries a write again that has failed.

@@ -270,9 +270,9 @@ mod tests {
     #[test]
     fn a_silent_neighbour_is_first_dialled_again_and_then_lost() {
         let mut leader = Leader::new();
-        assert_eq!(leader.pass(seconds(3) - TICK), Wait);
+        assert_eq!(leader.pass(seconds(3).saturating_sub(TICK)), Wait);
         assert_eq!(leader.pass(TICK), Redial);
-        assert_eq!(leader.pass(seconds(19) - TICK), Redial);
+        assert_eq!(leader.pass(seconds(19).saturating_sub(TICK)), Redial);
         assert_eq!(leader.pass(TICK), Lose(seconds(22)));
     }
 
@@ -365,7 +365,7 @@ mod tests {
     #[test]
     fn a_node_that_stays_cut_off_waits_as_long_as_for_a_late_rank() {
         let mut leader = Leader { is_cut_off: true, ..Leader::new() };
-        assert_eq!(leader.pass(seconds(60) - TICK), Redial);
+        assert_eq!(leader.pass(seconds(60).saturating_sub(TICK)), Redial);
         assert_eq!(leader.pass(TICK), Lose(seconds(60)));
     }
 

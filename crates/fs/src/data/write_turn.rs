@@ -39,7 +39,9 @@ pub async fn wait_for_turn(host: &Host, file: (u64, u64)) -> io::Result<Option<T
             Err(error) if error.kind() == ErrorKind::AddrInUse => {}
             result => return result.map(Some),
         }
-        if host.now() - began > timeouts::FOLDER_WRITE_TURN || *GIVEN_UP.lock() == Some(file) {
+        if host.now().saturating_sub(began) > timeouts::FOLDER_WRITE_TURN
+            || *GIVEN_UP.lock() == Some(file)
+        {
             *GIVEN_UP.lock() = Some(file);
             return Ok(None);
         }

@@ -181,7 +181,7 @@ async fn log_while_waiting<T>(host: &Host, path: &Path, work: impl Future<Output
         if let Some(output) = host.timeout(interval, &mut done).await {
             return output;
         }
-        let (path, seconds) = (path.display(), (host.now() - began).as_secs());
+        let (path, seconds) = (path.display(), host.now().saturating_sub(began).as_secs());
         tracing::warn!(
             "waiting for the file system, which has not answered for {seconds} s: {path}"
         );

@@ -135,5 +135,5 @@ async fn the_model_serves_one_request_at_a_time() {
     join_all((0..20).map(|slot| rig.write(write(slot << 20, 2), content(0, 0, 2)))).await;
     let expected = seconds(40.0 * 250e-6 + 20.0 * 2.0 * 1_048_576.0 / 250e6 + 20.0 * 10e-3);
     // Virtual time, which differs only by the rig's own few milliseconds for each step.
-    assert!((rig.site.host.now() - began).abs_diff(expected) < seconds(0.01));
+    assert!(rig.site.host.now().saturating_sub(began).abs_diff(expected) < seconds(0.01));
 }

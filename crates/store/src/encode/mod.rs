@@ -111,7 +111,7 @@ impl Encoder {
         let before = self.host.idle_time();
         let segment = finish.await;
         let idle = self.host.idle_time().of_cores.saturating_sub(before.of_cores);
-        self.pacing.lock().note_long_sync(idle, self.host.now() - began);
+        self.pacing.lock().note_long_sync(idle, self.host.now().saturating_sub(began));
         segment
     }
 
@@ -129,7 +129,12 @@ impl Encoder {
         // Memory is asked for before any byte changes, so without it the window is stored as it is.
         let shrunk = encode_in_place(window, stripe, self.aim()).ok().flatten();
         let stored = shrunk.as_ref().map_or(window.len(), |shrunk| shrunk.length);
-        self.pacing.lock().note_encoded(window.len(), stored, self.host.now() - began, stripe);
+        self.pacing.lock().note_encoded(
+            window.len(),
+            stored,
+            self.host.now().saturating_sub(began),
+            stripe,
+        );
         shrunk
     }
 
@@ -160,6 +165,11 @@ impl Encoder {
         let began = self.host.now();
         let stored =
             compressor.as_mut().and_then(|it| it.compress(block)).map_or(length, <[u8]>::len);
-        self.pacing.lock().note_encoded(length, stored, self.host.now() - began, stripe);
+        self.pacing.lock().note_encoded(
+            length,
+            stored,
+            self.host.now().saturating_sub(began),
+            stripe,
+        );
     }
 }

@@ -155,7 +155,7 @@ impl Pacing {
         let look = Look { at: now, idle, storing: self.storing };
         let Some(last) = self.looks.insert(thread, look) else { return };
         let elapsed = now.saturating_sub(last.at);
-        let storing = self.storing - last.storing;
+        let storing = self.storing.saturating_sub(last.storing);
         // Most of that time was between two saves, and says nothing about either.
         if storing < elapsed / 4 || elapsed.is_zero() {
             return;
@@ -240,7 +240,8 @@ mod tests {
                 self.now += elapsed;
                 self.pacing.end_write(self.now, stored);
                 self.idle.thread_busy += busy;
-                self.idle.of_cores += if node.has_rival { Duration::ZERO } else { elapsed - busy };
+                self.idle.of_cores +=
+                    if node.has_rival { Duration::ZERO } else { elapsed.saturating_sub(busy) };
             }
             f64::from(encoded) / 200.0
         }

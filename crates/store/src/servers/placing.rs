@@ -113,7 +113,7 @@ async fn until_late(
         if now >= hedge_at || (!awaited.is_empty() && awaited.iter().all(is_late)) {
             return;
         }
-        let pause = timeouts::sole_straggler_hedge(now - began) / LOOKS;
-        host.sleep(pause.min(hedge_at - now)).await;
+        let pause = timeouts::sole_straggler_hedge(now.saturating_sub(began)) / LOOKS;
+        host.sleep(pause.min(hedge_at.saturating_sub(now))).await;
     }
 }

@@ -372,7 +372,7 @@ impl Remote {
             self.note_stall(health.disk_stall);
             self.reports_failed_disk.store(health.disk_failure.is_some(), SeqCst);
             let now = self.host.now();
-            self.pace.lock().note_answer(now - asked, now, &self.cluster);
+            self.pace.lock().note_answer(now.saturating_sub(asked), now, &self.cluster);
         }
     }
 

@@ -12,7 +12,7 @@ const AWAY: ServerId = ServerId(1);
 async fn time_a_fence(servers: &sheaf_store::Servers, host: &sheaf_net::Host) -> Duration {
     let began = host.now();
     servers.fence(AttemptId { run: RunId(1), call: Call(1) }, BTreeSet::from([Epoch(1)])).await;
-    host.now() - began
+    host.now().saturating_sub(began)
 }
 
 #[tokio::test(start_paused = true)]

@@ -93,7 +93,7 @@ impl Disk {
 
     fn health(&self) -> Health {
         let disk_stall = match self.state.read(|state| *state) {
-            State::HungSince(since) => self.host.now() - since,
+            State::HungSince(since) => self.host.now().saturating_sub(since),
             State::Working | State::SecretlyHung => Duration::ZERO,
         };
         Health { disk_stall, ..Health::default() }

@@ -161,7 +161,7 @@ impl InFolder {
             }
             backoff.wait(host).await;
             // Time in which this process was paused, or the folder did not answer, is nobody's silence.
-            waited += (host.now() - began).min(timeouts::FOLDER_VOUCHER_PAUSE);
+            waited += host.now().saturating_sub(began).min(timeouts::FOLDER_VOUCHER_PAUSE);
         }
     }
 

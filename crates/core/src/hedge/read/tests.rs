@@ -150,7 +150,7 @@ fn a_healthy_read_fetches_only_what_is_wanted() {
 fn a_single_stripe_does_not_wait_for_itself() {
     let group = group(3, 1);
     let mut story = Story::of(&group, &[0], &[]);
-    story.wait(LONE_LIMIT - MS);
+    story.wait(LONE_LIMIT.saturating_sub(MS));
     assert_eq!(story.fetched, [0]);
     story.wait(MS);
     story.arrive(&[1, 2, 3]);

@@ -412,7 +412,7 @@ impl Schedule {
         self.aggregators[grant.aggregator]
             .unreachable
             .remove(|node| (self.needs)(grant.task, node));
-        self.note_pace(self.tasks[grant.task].cost, now - grant.since);
+        self.note_pace(self.tasks[grant.task].cost, now.saturating_sub(grant.since));
         self.relist(grant.aggregator);
         let rivals = self.revoke_all(self.grants_of(grant.task));
         for overtaken in rivals.iter().filter(|rival| rival.epoch < epoch) {
