@@ -111,7 +111,7 @@ impl Application {
     fn enter(&mut self, call: Call) -> Result<RankTiming> {
         let (entered, started, used) = (SystemTime::now(), Instant::now(), processor_time());
         let report = self.call(call).with_context(|| format!("{call} failed"))?;
-        let (elapsed, processor) = (started.elapsed(), processor_time() - used);
+        let (elapsed, processor) = (started.elapsed(), processor_time().saturating_sub(used));
         let bytes = self.buffer.0.len() as u64;
         let own = bytes + mem::size_of_val(&self.pieces[..]) as u64;
         let pieces = self.pieces.len() as u64;

@@ -61,7 +61,7 @@ impl Costs {
 /// millisecond cost a whole one. So a request may leave early, and the next waits that much longer.
 fn book(busy_until: &mut Duration, now: Duration, charge: Charge) -> Duration {
     *busy_until = now.max(*busy_until) + charge.cost();
-    (*busy_until).saturating_sub(now).saturating_sub(TIMER_SLACK)
+    busy_until.saturating_sub(now).saturating_sub(TIMER_SLACK)
 }
 
 #[cfg(test)]

@@ -37,7 +37,7 @@ impl LeaderNames {
         match error.map(io::Error::kind) {
             Some(ErrorKind::PermissionDenied) => {}
             Some(ErrorKind::ConnectionRefused) => {
-                if host.now() - refuses_since < timeouts::NAME_REFUSES {
+                if host.now().saturating_sub(refuses_since) < timeouts::NAME_REFUSES {
                     self.refuses_since = Some(refuses_since);
                     return false;
                 }

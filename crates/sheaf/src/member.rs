@@ -365,7 +365,7 @@ async fn greet_leader(
             let Settings { rank, domains, compression, .. } = *settings;
             let welcome = link.call(&Greet(rank, JobChoices { domains, compression })).await;
             // A leader answers only once it has found rank zero, which may be late.
-            deadline += host.now() - asked;
+            deadline += host.now().saturating_sub(asked);
             Ok((welcome?, link))
         };
         match greeting.await {

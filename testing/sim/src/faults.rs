@@ -173,7 +173,7 @@ impl FaultInjector {
             (Severity::Mild, Site::Catalog) => rng.time(SECOND),
             _ if self.piles_up() && self.is_expendable(site) && rng.one_in(2) => FOR_GOOD,
             _ if rng.one_in(6) && self.is_expendable(site) => FOR_GOOD,
-            (_, Site::Node { .. }) if rng.one_in(4) => SILENCE - rng.time(8 * SECOND),
+            (_, Site::Node { .. }) if rng.one_in(4) => SILENCE.saturating_sub(rng.time(8 * SECOND)),
             _ if rng.one_in(3) => Duration::from_millis(rng.within(1000..=40_000)),
             _ => rng.time(SECOND * rng.pick(&[1, 10, 100])),
         };

@@ -64,7 +64,7 @@ impl Store {
             };
             let (now, may_pass) = (self.host.now(), error.status == Status::Unavailable);
             // A try may itself have waited for servers, and another as long would end too late.
-            let is_too_late = now + (now - began) > asked + TIMEOUT * 2;
+            let is_too_late = now + now.saturating_sub(began) > asked + TIMEOUT * 2;
             if is_too_late || deadline.is_some_and(|deadline| !may_pass || now > deadline) {
                 return Err(error);
             }

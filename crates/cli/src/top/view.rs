@@ -219,7 +219,7 @@ fn total_rate(before: &Sample, now: &Sample, count: impl Fn(&Activity) -> u64) -
 /// Zero for a process that missed a sample, or whose count fell because it started afresh.
 fn rate<T>(before: &Reading<T>, now: &Reading<T>, count: impl Fn(&T) -> u64) -> u64 {
     let (Some((before, then)), Some((now, at))) = (before, now) else { return 0 };
-    per_second(count(now).saturating_sub(count(before)), *at - *then)
+    per_second(count(now).saturating_sub(count(before)), at.saturating_sub(*then))
 }
 
 fn per_second(bytes: u64, time: Duration) -> u64 {

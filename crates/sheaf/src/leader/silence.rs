@@ -45,7 +45,8 @@ impl Leader {
                 (Vec::from_iter(links.map(|link| link.keep_alive())), host.now());
             host.sleep(NEIGHBOUR_TICK).await;
             let statuses: Vec<_> = neighbours.iter().map(Neighbour::status).collect();
-            let verdicts = watch.update(|watch| watch.tick(host.now() - began, &statuses));
+            let verdicts =
+                watch.update(|watch| watch.tick(host.now().saturating_sub(began), &statuses));
             neighbours.iter().zip(verdicts).for_each(|(one, verdict)| carry_out(verdict, one));
         }
     }

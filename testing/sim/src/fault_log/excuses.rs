@@ -206,7 +206,7 @@ impl FaultLog {
                 stretch.start = outage.from.max(since);
             }
             stretch.end = stretch.end.max(outage.until);
-            longest = longest.max(stretch.end - stretch.start + round_trip);
+            longest = longest.max(stretch.end.saturating_sub(stretch.start) + round_trip);
         }
         longest
     }
@@ -215,7 +215,7 @@ impl FaultLog {
     pub(super) fn total(&self, since: Duration, pick: impl Fn(&LoggedFault) -> bool) -> Duration {
         let all = self.all.lock();
         let faults = all.iter().filter(|fault| pick(fault) && fault.has_effect_at(since));
-        faults.map(|fault| fault.until - fault.from).sum()
+        faults.map(|fault| fault.until.saturating_sub(fault.from)).sum()
     }
 }
 

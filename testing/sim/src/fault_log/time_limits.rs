@@ -129,7 +129,7 @@ impl FaultLog {
     pub fn has_slept_through(&self, site: Site, deadline: Duration, now: Duration) -> bool {
         self.any(|fault| {
             (fault.site, fault.effect) == (site, Effect::Paused)
-                && fault.until - fault.from >= SILENCE
+                && fault.until.saturating_sub(fault.from) >= SILENCE
                 && (fault.from..=fault.until).contains(&deadline)
                 && now <= fault.until + SECOND
         })
@@ -155,7 +155,8 @@ impl FaultLog {
         let stretches = moments.iter().zip(moments.iter().skip(1));
         let slowed = stretches.filter(|(start, _)| has_no_choice(start));
         let longest_delay = faults.iter().map(LoggedFault::delay).max().unwrap_or_default();
-        (longest_delay * ROUND_TRIPS).min(slowed.map(|(start, end)| *end - *start).sum())
+        (longest_delay * ROUND_TRIPS)
+            .min(slowed.map(|(start, end)| end.saturating_sub(*start)).sum())
     }
 
     /// Two that were both slow count twice.

@@ -27,7 +27,7 @@ pub async fn play(world: &Arc<World>) {
     };
     let job = start(0);
     let fail = async |fault| {
-        let length = SILENCE - SECOND - rng.time(2 * SECOND);
+        let length = SILENCE.saturating_sub(SECOND + rng.time(2 * SECOND));
         world.fault_log.add(Site::Catalog, Effect::Failing, world.now(), length);
         let _failing = world.impose(&[Condition::FileSystem(None, fault)]);
         world.sleep(length).await;

@@ -141,7 +141,7 @@ impl FaultInjector {
             }
             _ if self.is_mild => rng.time(8 * SECOND),
             Fault::AllClients(ClientFault::FailingData) if rng.one_in(2) => 2 * SILENCE,
-            _ if rng.one_in(4) => SILENCE - rng.time(8 * SECOND),
+            _ if rng.one_in(4) => SILENCE.saturating_sub(rng.time(8 * SECOND)),
             _ => rng.time(SECOND * rng.pick(&[1, 10, 100])),
         };
         tracing::info!("FAULT: {fault:?} at {}, for {length:?}", victim.name);

@@ -119,7 +119,7 @@ async fn join_between_outages(world: &Arc<World>, file: &File) -> Result<(), She
 }
 
 fn bearable_outage(world: &World) -> Duration {
-    SILENCE - SECOND - world.rng.time(4 * SECOND)
+    SILENCE.saturating_sub(SECOND + world.rng.time(4 * SECOND))
 }
 
 /// The catalog loses power, and starts again after `length`.

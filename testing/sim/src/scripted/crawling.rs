@@ -117,7 +117,7 @@ async fn count_long_tasks(world: &World) {
     loop {
         let since = world.now();
         world.triggers.wait_for(Trigger::Step(Step::TaskDone), 0).await;
-        if world.now() - since > REFUSAL {
+        if world.now().saturating_sub(since) > REFUSAL {
             world.count("a minute in which no task ended");
         }
     }

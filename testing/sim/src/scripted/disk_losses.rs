@@ -64,7 +64,7 @@ pub async fn play(world: &Arc<World>, host: &Host, file: &File) {
 async fn interrupt<T>(step: Step, world: &World, host: &Host, call: impl Future<Output = T>) -> T {
     let resumed = lose_disks_at(step, world, host).map(|()| world.now());
     let (resumed, result) = tokio::join!(biased; resumed, call);
-    let took = world.now() - resumed;
+    let took = world.now().saturating_sub(resumed);
     if took > LONGEST_CALL {
         world.violate(Promise::Progress, format!("a call went on for {took:?} after its pause"));
     }
@@ -86,7 +86,7 @@ async fn lose_disks_at(step: Step, world: &World, host: &Host) {
         }
     }
     holder.resume();
-    if world.now() - paused_at > SILENCE {
+    if world.now().saturating_sub(paused_at) > SILENCE {
         world.count("overlong pauses");
         world.fault_log.add(holder.site, Effect::TooLate, paused_at, Duration::ZERO);
     }

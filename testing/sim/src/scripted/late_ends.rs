@@ -90,7 +90,7 @@ async fn warned_root(world: &Arc<World>, host: &Host, file: &File) {
     world.fault_log.add(OTHER_NODE, Effect::Impaired, world.now(), CUT);
     let ways = [Condition::Cut(Some(OTHER_NODE), None), Condition::Cut(None, Some(OTHER_NODE))];
     let cut = world.impose(&ways);
-    world.sleep(CUT - 10 * SECOND).await;
+    world.sleep(CUT.saturating_sub(10 * SECOND)).await;
     world.fault_log.add(Site::Catalog, Effect::Impaired, world.now(), Duration::ZERO);
     world.switch_off(Site::Catalog);
     world.sleep(10 * SECOND).await;

@@ -111,7 +111,7 @@ async fn must_succeed(world: &Arc<World>, plan: Plan) -> Duration {
     if !matches!(status, Some(Ok(_))) {
         world.violate(Promise::Progress, format!("a long call ended with {status:?}"));
     }
-    world.now() - began
+    world.now().saturating_sub(began)
 }
 
 async fn inject(world: &World, case: Case, server: Site) {

@@ -114,7 +114,7 @@ async fn with_time_to_seal(
 ) -> (Duration, Duration) {
     let began = world.now();
     let (sealed, took) = tokio::join!(biased; next_seal(world), save);
-    (sealed - began, took)
+    (sealed.saturating_sub(began), took)
 }
 
 async fn timed_save(world: &Arc<World>, name: &str, nodes: u64) -> Duration {
@@ -124,7 +124,7 @@ async fn timed_save(world: &Arc<World>, name: &str, nodes: u64) -> Duration {
 async fn timed_save_of(world: &Arc<World>, name: &str, nodes: u64, stripes: u64) -> Duration {
     let (file, began) = (File::dense(name, stripes * world.cluster.stripe), world.now());
     run(world, in_blocks(world, &file, 2 * nodes).incompressible()).await;
-    world.now() - began
+    world.now().saturating_sub(began)
 }
 
 /// The fault lasts until this is dropped.

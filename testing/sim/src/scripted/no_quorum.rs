@@ -88,9 +88,9 @@ async fn require_outcome(world: &World, job: &Job, due: Result<(), Status>) {
     tokio::select! {
         biased;
         () = job.has_returned() => {}
-        () = world.sleep(OUTAGE - SECOND) => {}
+        () = world.sleep(OUTAGE.saturating_sub(SECOND)) => {}
     }
-    let (took, told) = (world.now() - began, job.statuses().pop().flatten());
+    let (took, told) = (world.now().saturating_sub(began), job.statuses().pop().flatten());
     let is_refused = due.is_err() && told == Some(Err(Status::Unavailable));
     if took > OUTCOME_AFTER_DEATH || !(told == Some(due) || is_refused) {
         world.violate(Promise::Progress, format!("{told:?} came {took:?} after a death"));

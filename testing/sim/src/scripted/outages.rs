@@ -51,7 +51,7 @@ pub async fn play(world: &Arc<World>) {
         Resets => keep_resetting(world, &job).await,
         Stuck => {
             world.stall_between_nodes(pair[0]);
-            isolate(world, pair[0], SILENCE - rng.time(SECOND)).await;
+            isolate(world, pair[0], SILENCE.saturating_sub(rng.time(SECOND))).await;
         }
         Killed => {
             kill_victim(world, pair[0], Death::Killed);
@@ -73,7 +73,7 @@ pub async fn reboot(world: &Arc<World>) {
     }
     let outage = async {
         let _dark = switch_off(world, victim);
-        world.sleep(SILENCE - SECOND).await;
+        world.sleep(SILENCE.saturating_sub(SECOND)).await;
     };
     tokio::join!(biased; outage, require_loss(world, &job, OUTCOME_AFTER_DEATH));
 }
@@ -107,7 +107,7 @@ async fn overlap(world: &World, [first, second]: [Site; 2]) {
         if rng.one_in(3) {
             world.reset_between_nodes(site);
         }
-        let length = SILENCE - rng.time(2 * SECOND);
+        let length = SILENCE.saturating_sub(rng.time(2 * SECOND));
         match rng.one_in(2) {
             true => pause(world, site, length).await,
             false => isolate(world, site, length).await,
@@ -177,7 +177,7 @@ async fn require_loss(world: &World, job: &Job, within: Duration) {
         () = job.ended() => {}
         () = world.sleep(LONG) => {}
     }
-    let (took, last) = (world.now() - began, job.statuses().pop().flatten());
+    let (took, last) = (world.now().saturating_sub(began), job.statuses().pop().flatten());
     if took > within || last != Some(Err(Status::PeerLost)) {
         world.violate(Promise::Progress, format!("{last:?} came {took:?} after a death"));
     }

@@ -52,7 +52,7 @@ pub async fn play(world: &Arc<World>, host: &Host) {
     if took > AFTER_THE_CUT {
         world.violate(Promise::Progress, format!("the save was synced {took:?} after the cut"));
     }
-    let reading = ended - sealed;
+    let reading = ended.saturating_sub(sealed);
     if took + reading > AFTER_THE_CUT + READ_BACK {
         world.violate(Promise::Progress, format!("the save ended {reading:?} after its syncs"));
     }

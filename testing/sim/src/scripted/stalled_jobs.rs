@@ -38,12 +38,12 @@ pub async fn play(world: &Arc<World>, host: &Host, file: &File) {
     let input = File::dense("input", size);
     let began = world.now();
     save(world, &input, 1).await;
-    let one_call = world.now() - began;
+    let one_call = world.now().saturating_sub(began);
     let lanes = 1..=rng.pick(&[1, 2, 2, 3, 8]);
     let began = world.now();
     save(world, &File::dense("alone", file.limit), 1).await;
     // Until they are stopped, the other jobs rightly compete for the disks.
-    let allowed = 2 * (world.now() - began) + FOR_EACH * *lanes.end() as u32;
+    let allowed = 2 * world.now().saturating_sub(began) + FOR_EACH * *lanes.end() as u32;
     let healthy_job = async {
         host.sleep(rng.time(Duration::from_secs(4))).await;
         within(world, allowed, save(world, file, 1)).await;
@@ -60,7 +60,7 @@ pub async fn play(world: &Arc<World>, host: &Host, file: &File) {
 async fn within(world: &World, allowed: Duration, job: impl Future<Output = ()>) {
     let began = world.now();
     job.await;
-    let took = world.now() - began;
+    let took = world.now().saturating_sub(began);
     world.count(format!("healthy jobs of {} s", took.as_secs()));
     if took > allowed {
         world.violate(Promise::Progress, format!("other jobs held up a job for {took:?}"));

@@ -70,7 +70,7 @@ impl World {
     pub(super) async fn until_disk_is_free(&self, site: Site) {
         let busy_until = || Some(self.throttles.0.lock().get(&site)?.busy_until);
         while let Some(time) = busy_until().filter(|time| *time > self.now()) {
-            self.sleep(time - self.now()).await;
+            self.sleep(time.saturating_sub(self.now())).await;
         }
     }
 }

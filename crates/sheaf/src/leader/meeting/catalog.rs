@@ -84,7 +84,9 @@ impl Meeting for InCatalog {
             ledger.retry_forever(|| self.publish_if_lost(root, run)).await;
             // All of the outage counts, since the root may have been slower than others to see it.
             let error = SheafError::from(error);
-            if error.status != Status::Unavailable || host.now() - last_answer >= longest_outage {
+            if error.status != Status::Unavailable
+                || host.now().saturating_sub(last_answer) >= longest_outage
+            {
                 return error;
             }
         }

@@ -179,7 +179,8 @@ impl InFolder {
                     return (file.run, position);
                 }
             }
-            let pause = ((host.now() - began) / POLL_FRACTION).max(shortest).min(LONGEST_POLL);
+            let pause =
+                (host.now().saturating_sub(began) / POLL_FRACTION).max(shortest).min(LONGEST_POLL);
             host.sleep(with_jitter(host, pause)).await;
         }
     }

@@ -278,7 +278,11 @@ pub fn check_promptness(world: &World, span: Span, entered: Duration, ending: En
     if let Some(deadline) =
         deadline.filter(|deadline| now > *deadline && !has_just_woken(*deadline))
     {
-        let description = format!("a call took {:?}, {:?} too long", now - entered, now - deadline);
+        let description = format!(
+            "a call took {:?}, {:?} too long",
+            now.saturating_sub(entered),
+            now.saturating_sub(deadline)
+        );
         world.violate(Promise::Progress, description);
     }
 }
