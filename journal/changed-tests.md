@@ -535,6 +535,21 @@ The model's `Crawl` still has at most two aggregators, where it had three before
 | `one_bad_block.c` | it spoilt every large write, where its first version spoilt six, so a read-back that only sampled would have passed. `rot_during_a_save_is_confirmed` now has both cases | stricter |
 | `known.rs`, again | the hang of `stuck-long-tasks` has moved from seed 0 to seed 6, and `crawling` 111 must hold | as strict |
 
+## With `H5close` that never commits, and the refusal of stripped programs
+
+These have had no second reader. All are in `regressions/stored`.
+
+| test | change | why |
+| --- | --- | --- |
+| the six `stripped_static_*`, `close_and_removal_of_an_hdf5_file_lose_the_last_save` | deleted | such a program can no longer write. `stripped_static_program_may_write` demands the refusal, and that the last save stays |
+| `taking_a_save_back_removes_a_rivals`, `save_is_taken_back_after_the_older_one_was_deleted` | deleted | no save is taken back, and `H5close` does not commit the save that the second relied on |
+| `h5close_drops_the_whole_save_of_a_job_that_ends_well` | now `job_reads_an_older_save_after_h5close` | **reversed**: the read must be refused, where it had to find the save |
+| `save_left_to_h5close_is_taken_back_whole` | now `save_left_to_h5close_stays_in_sight` | **reversed** in two of four cases: a first save, and one after which the job goes on, are not committed |
+| `h5close_commits_half_a_save_that_is_not_taken_back` | now `h5close_commits_half_a_save`, and must hold | its static program keeps its symbols |
+| `late_abort_beside_a_writer_replaces_the_last_save` | must hold | the job's next open must fail, where it had to find the earlier save. A new save must end that |
+| `end_of_a_program_commits_or_discards_…`, `unfinished_hdf5_file_stays_in_sight_…`, `static_pnetcdf_commits_without_a_pending_write` | their static programs keep their symbols | otherwise as strict |
+| `late_abort_replaces_the_last_save` | its stripped case has gone | otherwise as strict |
+
 ## With late aborts, error handlers and static Fortran variables
 
 The reader ran the scripts of aborts, handlers and the repeated write, and had the Fortran programs print why they were refused. The rest was only read.

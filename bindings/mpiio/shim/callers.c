@@ -54,13 +54,13 @@ bool may_be_profiler(void *place) {
     return false;
 }
 
-/* Where `name` is in a program that has this `image`, or zero. */
-static uintptr_t find_in_symbols(const char *image, size_t size, const char *name) {
+/* Where `name` is in a program or library that has this `image`, by its table of this `kind`, or zero. */
+static uintptr_t find_in_symbols(const char *image, size_t size, ElfW(Word) kind, const char *name) {
     const ElfW(Ehdr) *header = (const void *)image;
     if (header->e_shoff + header->e_shnum * sizeof(ElfW(Shdr)) > size) return 0;
     const ElfW(Shdr) *sections = (const void *)(image + header->e_shoff);
     for (const ElfW(Shdr) *table = sections; table < sections + header->e_shnum; table++) {
-        if (table->sh_type != SHT_SYMTAB) continue;
+        if (table->sh_type != kind) continue;
         const ElfW(Sym) *symbols = (const void *)(image + table->sh_offset);
         const char *names = image + sections[table->sh_link].sh_offset;
         for (size_t i = 0; i < table->sh_size / sizeof *symbols; i++)
@@ -70,20 +70,34 @@ static uintptr_t find_in_symbols(const char *image, size_t size, const char *nam
     return 0;
 }
 
-void *find_in_program(const char *name) {
-    FILE *program = fopen("/proc/self/exe", "re");
-    if (!program) return NULL;
+static void *find_in_file(const char *path, const struct link_map *loaded, ElfW(Word) kind, const char *name) {
+    FILE *file = fopen(path, "re");
+    if (!file) return NULL;
     struct stat found;
     char *image = MAP_FAILED;
-    if (fstat(fileno(program), &found) == 0)
-        image = mmap(NULL, found.st_size, PROT_READ, MAP_PRIVATE, fileno(program), 0);
-    fclose(program);
+    if (fstat(fileno(file), &found) == 0)
+        image = mmap(NULL, found.st_size, PROT_READ, MAP_PRIVATE, fileno(file), 0);
+    fclose(file);
     if (image == MAP_FAILED) return NULL;
-    uintptr_t place = find_in_symbols(image, found.st_size, name);
+    uintptr_t place = find_in_symbols(image, found.st_size, kind, name);
     munmap(image, found.st_size);
+    return place ? (void *)(loaded->l_addr + place) : NULL;
+}
+
+void *find_in_program(const char *name) {
     struct link_map *loaded;
-    if (!place || dlinfo(dlopen(NULL, RTLD_LAZY), RTLD_DI_LINKMAP, &loaded) != 0) return NULL;
-    return (void *)(loaded->l_addr + place);
+    if (dlinfo(dlopen(NULL, RTLD_LAZY), RTLD_DI_LINKMAP, &loaded) != 0) return NULL;
+    return find_in_file("/proc/self/exe", loaded, SHT_SYMTAB, name);
+}
+
+void *find_in_object(const void *place, const char *name) {
+    struct link_map *object = object_at(place);
+    if (!object) return NULL;
+    void *exported = dlsym(RTLD_DEFAULT, name);
+    if (!exported) dlerror();
+    if (exported && object_at(exported) == object) return exported;
+    /* The list begins with the program. Of a library's symbols, is_within sees only those that it exports. */
+    return object->l_prev ? find_in_file(object->l_name, object, SHT_DYNSYM, name) : find_in_program(name);
 }
 
 struct search {

@@ -134,10 +134,6 @@ void core_discount_syncs(struct core_file *file);
 int core_publish(struct core_file *file, bool together);
 /* Before and after a barrier with ranks that lack this handle, which has so many `ranks`. */
 void core_meet_outsiders(struct core_file *file, uint32_t ranks);
-/* A close that is remembered, until one of the two functions below decides on its save. */
-int core_close_in_doubt(struct core_file *file, bool *has_committed);
-void keep_doubted_saves(void);
-void take_doubted_saves_back(void);
 /* Follows core_publish, before a barrier that some ranks of the open may not be in. */
 void core_tell_absent_ranks(struct core_file *file);
 uint64_t core_capacity(struct core_file *file, const uint64_t *wanted);

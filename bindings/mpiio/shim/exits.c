@@ -2,9 +2,7 @@
 #include "shim.h"
 
 #include <stdlib.h>
-#include <unistd.h>
 
-static _Atomic pid_t watched_process;
 static _Atomic bool is_watching, is_finalizing, is_exiting, is_exiting_with_error;
 
 _Atomic bool is_aborting;
@@ -14,7 +12,6 @@ _Atomic bool is_aborting;
 #define ABORT(function, parameters)                                                                \
     int function parameters {                                                                      \
         is_aborting = true;                                                                        \
-        take_doubted_saves_back();                                                                 \
         await_reason();                                                                            \
         int refusal = NEXT(function)(comm, code);                                                  \
         is_aborting = false;                                                                       \
@@ -34,8 +31,6 @@ BOTH_NAMES(FINALIZE, Finalize, (void))
 static void note_exit(int status, void *unused __attribute__((unused))) {
     is_exiting_with_error = status != 0;
     is_exiting = true;
-    /* A child that was forked has this handler too. */
-    if (status != 0 && getpid() == watched_process) take_doubted_saves_back();
 }
 
 int __cxa_atexit(void handler(void *), void *argument, void *library);
@@ -51,7 +46,6 @@ static __typeof__(__cxa_atexit) *native_cxa_atexit(void) {
 
 /* Exit handlers run in reverse order, and HDF5 may have registered its own since the last call. */
 void watch_for_exit(void) {
-    if (!is_watching) watched_process = getpid();
     is_watching = true;
     native_on_exit()(note_exit, NULL);
 }
@@ -71,14 +65,10 @@ int __cxa_atexit(void handler(void *), void *argument, void *library) {
     return after_registration(native_cxa_atexit()(handler, argument, library));
 }
 
-bool has_end_begun(void) {
-    return is_finalizing || is_exiting;
-}
-
 enum program_end program_end(void) {
     static struct function exiting = {.name = "exit", .is_looked_up = true};
     if (is_aborting || is_exiting_with_error) return FAILING;
     /* The destructors of thread-local objects run before any handler is told the status. */
     if (!is_exiting && is_within(&exiting)) return FAILING;
-    return has_end_begun() ? ENDING : GOING_ON;
+    return is_finalizing || is_exiting ? ENDING : GOING_ON;
 }

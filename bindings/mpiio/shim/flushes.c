@@ -15,9 +15,7 @@ void note_write(struct file *file, const void *buffer, MPI_Count count, MPI_Data
     uint64_t length = length_of_write(count, type);
     if (length == 0 || length == UINT64_MAX) return;
     /* Whatever else HDF5's close writes is a change that it has held back, such as a new dataset. */
-    bool may_be_closing = file->hdf5_shutdown_flag ? is_in_hdf5_shutdown(file) : file->may_be_hdf5 && has_end_begun();
-    if (may_be_closing && is_hdf5_bookkeeping(buffer, count, type)) return;
-    file->written += length;
+    if (is_in_hdf5_shutdown(file) && is_hdf5_bookkeeping(buffer, count, type)) return;
     file->lacks_flush = true;
 }
 
@@ -27,7 +25,8 @@ int sync_file(struct file *file, void *caller) {
     int class = file->core ? mpi_class(core_sync(file->core)) : sync_path(file);
     if (class != MPI_SUCCESS) return class;
     file->is_synced_by_library = !is_flush;
-    if (!is_flush || may_be_sync_at_shutdown(file)) return class;
+    /* As it shuts down, HDF5 flushes a file that is open twice. That does not show that it is finished. */
+    if (!is_flush || is_in_hdf5_shutdown(file)) return class;
     file->lacks_flush = false;
     if (file->path && !(file->mode & MPI_MODE_RDONLY)) sync_other_handles(file);
     return class;

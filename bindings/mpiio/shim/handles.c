@@ -207,6 +207,10 @@ static int open_by_route(struct file *file, MPI_Comm comm, const char *path, MPI
     if (file->route.kind == LEFT_TO_MPI)
         return NATIVE_FILE(open, (comm, path, file->mode, info, &file->handle));
     has_matched = true;
+    file->identity = file->route.kind == STORED ? tally_of(file->route.name) : path_identity(path);
+    file->starts_afresh = file->mode & MPI_MODE_CREATE || clobber != NO_CLOBBER || next_creation != AS_THE_MODE_SAYS;
+    int refusal = check_open(file, comm, path);
+    if (refusal != MPI_SUCCESS) return fail_without_file(refusal);
 
     /* After MPI_Comm_spawn, the ranks of a file need not be those of one job. */
     find_twin(file->tally, NULL, &file->job);
@@ -273,8 +277,6 @@ static int open_file(MPI_Comm comm, const char *path, int mode, MPI_Info info, M
     if (sheaf_name(path) && !is_intracommunicator(comm)) return fail_without_file(MPI_ERR_COMM);
     if (!path || !is_intracommunicator(comm)) return NATIVE_FILE(open, (comm, path, mode, info, handle));
     if (has_only_a_session()) return open_in_session(comm, path, mode, info, handle);
-    /* The program is going on. */
-    keep_doubted_saves();
     /* All ranks are here, so all have loaded this library. */
     if (is_whole_job(comm)) meet_whole_job(comm);
 
@@ -302,7 +304,7 @@ static int open_file(MPI_Comm comm, const char *path, int mode, MPI_Info info, M
         *file = opened;
         if (file->watch.alarm) start_watch(&file->watch);
         set_link(file->handle, &file);
-        if (is_open(file)) look_for_hdf5_create(file, path);
+        if (is_open(file)) look_for_hdf5(file);
     }
     if (opened.is_left_to_mpi && rank == 0 && !(mode & MPI_MODE_RDONLY))
         count_file(opened.tally, WRITTEN_BY_MPI);
@@ -382,10 +384,8 @@ EXPORT(File_close, (MPI_File *handle)) {
         forget_dropped_writes(NULL);
         return NATIVE_FILE(close, (handle));
     }
-    /* These may read the file, so it must still be listed. */
-    enum hdf5_close hdf5_close = is_open(file) ? judge_hdf5_close(file, __builtin_return_address(0)) : FINISHED;
+    enum hdf5_close hdf5_close = is_open(file) ? judge_hdf5_close(file) : FINISHED;
     bool is_refused = is_open(file) && is_refused_by_hdf5(file);
-    file->is_doubted = is_open(file) && hdf5_close == FINISHED && is_left_to_h5close(file);
     set_link(file->handle, &file->next);
     file->is_unfinished = hdf5_close != FINISHED;
     enum abort by_pnetcdf = is_open(file) ? judge_pnetcdf_abort(file) : NO_ABORT;
@@ -394,6 +394,7 @@ EXPORT(File_close, (MPI_File *handle)) {
     bool is_late_abort = by_pnetcdf == LATE_ABORT || by_netcdf == LATE_ABORT;
     if (is_late_abort) leave_after_late_abort(file);
     bool is_meant_to_fail = hdf5_close == UNFINISHED_BY_HDF5 || (is_late_abort && file->is_unfinished);
+    if (is_open(file)) look_for_static_abort(file);
     /* An ordinary path's draft stays in sight whenever its close fails. */
     if (file->is_unfinished && file->path) abandon(file);
     if (!file->is_unfinished && !file->is_aborted) abandon_if_incomplete(file);
@@ -411,8 +412,8 @@ EXPORT(File_close, (MPI_File *handle)) {
                 : file->path           ? close_path(file, is_one_of_several)
                 : file->is_left_to_mpi ? NATIVE_FILE(close, (handle))
                                        : close_after_finalize(file);
-    /* That refusal was inferred, and the close may be the program's after all. */
-    if (is_refused && file->may_replace_hdf5) class = MPI_ERR_IO;
+    if (hdf5_close == UNFINISHED_BY_HDF5) set_given_up(file->identity, true);
+    else if (class == MPI_SUCCESS && file->starts_afresh && !file->is_aborted) set_given_up(file->identity, false);
     if (file->is_nameless) count_nameless_open(-1);
     just_aborted = by_pnetcdf == EARLY_ABORT ? file->tally : 0;
     hints_of_aborted = file->given_hints;

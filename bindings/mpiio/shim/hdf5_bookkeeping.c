@@ -1,5 +1,5 @@
 /* What HDF5 writes at every close, although the program has changed nothing: the superblock, its extension, and
- * the lists of free space. They are known by their bytes, since the file format lasts and symbols may be stripped. */
+ * the lists of free space. They are known by their bytes, since the file format lasts and HDF5's functions change. */
 #include "shim.h"
 
 #include <string.h>
@@ -56,18 +56,6 @@ static bool has_extension_messages(struct block block, size_t start, size_t end,
 
 static size_t start_of_messages(uint8_t flags) {
     return SIGNATURE_LENGTH + 2 + (1 << (flags & WIDTH_OF_SIZE)) + (flags & HAS_TIMES ? 16 : 0) + (flags & HAS_LIMITS ? 4 : 0);
-}
-
-bool is_empty_hdf5_file(const void *bytes, size_t length) {
-    enum { LINK_INFO = 2, GROUP_INFO = 10, ATTRIBUTE_INFO = 21 };
-    const uint8_t *root = memmem(bytes, length, "OHDR", SIGNATURE_LENGTH);
-    size_t left = root ? (const uint8_t *)bytes + length - root : 0;
-    if (left < OLD_PREFIX_LENGTH || length - left > LONGEST_SUPERBLOCK) return false;
-    uint8_t flags = root[SIGNATURE_LENGTH + 1];
-    size_t heading = (flags & HAS_CREATION_ORDER ? NEW_ORDERED : NEW_PLAIN).length, start = start_of_messages(flags);
-    for (; start + heading + CHECKSUM_LENGTH <= left; start += heading + (root[start + 1] | root[start + 2] << 8))
-        if (!memchr((uint8_t[]){UNUSED, LINK_INFO, GROUP_INFO, ATTRIBUTE_INFO}, root[start], 4)) return false;
-    return start + CHECKSUM_LENGTH <= left;
 }
 
 /* Whether the block is the first part of the extension's object header, or a later one. */

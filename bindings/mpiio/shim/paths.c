@@ -268,13 +268,14 @@ static enum ending ending_of(const struct file *file, bool is_one_of_several) {
 
 /* Follows begin_collective. */
 static int end_path(struct file *file, enum ending ending) {
-    bool has_committed = false, is_in_place = false;
+    bool has_committed = false, is_in_place = false, is_left_torn = false;
     end_watch(&file->watch);
     path_free_alarm(file->watch.alarm);
     /* A program that has not waited for a nonblocking write may have closed the file under it. */
     bool is_unfinished = file->watch.running > 0 || file->watch.untold > 0;
     path_after(file->path, false, file->watch.has_failed || is_unfinished);
-    int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed, &is_in_place));
+    int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed, &is_in_place, &is_left_torn));
+    if (is_left_torn) set_given_up(file->identity, true);
     file->path = NULL;
     if (!(file->mode & MPI_MODE_RDONLY)) expect_old_versions();
     kept_descriptors -= file->keeps_descriptor;
@@ -302,7 +303,6 @@ int close_path(struct file *file, bool is_one_of_several) {
 
     enum ending ending = ending_of(file, is_one_of_several);
     hand_changes_on(file, ending);
-    if (file->is_doubted) path_doubt_close(file->path);
     begin_collective(file);
     bool needs_sync = path_begin_close(file->path, file->ranks, ending);
     /* On Lustre a close takes the error of a failed write-back, and OMPIO drops that. */

@@ -3,6 +3,7 @@
 
 #include <errno.h>
 #include <fcntl.h>
+#include <limits.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -101,18 +102,24 @@ int ncmpi_sync(int id) {
     return status;
 }
 
+typedef int request_counter(int id, int *count);
+typedef int request_canceller(int id, int count, int *requests, int *statuses);
+
+/* Whether a file that has requests pending still has some once its reads are cancelled. It lacks nothing for those. */
+static bool has_pending_writes(int id, request_counter *count_requests, request_canceller *cancel) {
+    int writes = 0;
+    cancel(id, NC_GET_REQ_ALL, NULL, NULL);
+    return count_requests(id, &writes) != NC_NOERR || writes > 0;
+}
+
 /* After independent calls each rank has a second handle. All are to be committed at one stroke. */
 static int close_by(const char *name, int id, void *caller, int *pending) {
     int (*close)(int id) = in_pnetcdf(name, caller);
     if (!close) return NC_EFILE;
-    int (*count_requests)(int id, int *count) = in_pnetcdf("ncmpi_inq_nreqs", caller);
-    int (*cancel)(int id, int count, int *requests, int *statuses) = in_pnetcdf("ncmpi_cancel", caller);
-    int writes = 0;
-    if (count_requests && cancel && count_requests(id, pending) == NC_NOERR && *pending > 0) {
-        /* The file lacks nothing if only reads are dropped. */
-        cancel(id, NC_GET_REQ_ALL, NULL, NULL);
-        is_pnetcdf_dropping_requests = count_requests(id, &writes) != NC_NOERR || writes > 0;
-    }
+    request_counter *count_requests = in_pnetcdf("ncmpi_inq_nreqs", caller);
+    request_canceller *cancel = in_pnetcdf("ncmpi_cancel", caller);
+    if (count_requests && cancel && count_requests(id, pending) == NC_NOERR && *pending > 0)
+        is_pnetcdf_dropping_requests = has_pending_writes(id, count_requests, cancel);
     pnetcdf_call = CLOSING;
     int status = close(id);
     is_pnetcdf_dropping_requests = false;
@@ -136,11 +143,42 @@ int ncmpi_abort(int id) {
     return status;
 }
 
-/* In a stripped program, the function's assertions have its name. */
 static bool is_in_pnetcdf_abort(void) {
     static struct function aborting = {.name = "ncmpi_abort"};
     if (pnetcdf_call == CLOSING) return is_in_shared_abort;
-    return is_within(&aborting) || (!aborting.in_program && is_within_nameless("ncmpio_abort", "ncmpio_abort"));
+    return is_within(&aborting);
+}
+
+/* A static ncmpi_abort cannot be taken over, and drops pending writes without a word. PnetCDF still lists the file while
+ * it closes MPI's handle, so it is asked then. If the linker has left out the means for that, any abort may drop some. */
+static bool may_static_abort_drop_writes(const struct file *file) {
+    int (*list_files)(int *count, int *ids) = find_in_object(file->opener, "ncmpi_inq_files_opened");
+    int (*get_path)(int id, int *length, char *path) = find_in_object(file->opener, "ncmpi_inq_path");
+    request_counter *count_requests = find_in_object(file->opener, "ncmpi_inq_nreqs");
+    request_canceller *cancel = find_in_object(file->opener, "ncmpi_cancel");
+    int count = 0;
+    if (!list_files || !get_path || !count_requests || !cancel || list_files(&count, NULL) != NC_NOERR) return true;
+
+    int *ids = allocate((count + 1) * sizeof *ids), namesakes = 0, id = -1, pending = 0;
+    list_files(&count, ids);
+    for (int i = 0; i < count; i++) {
+        char path[PATH_MAX];
+        int length;
+        if (get_path(ids[i], &length, NULL) != NC_NOERR || length >= PATH_MAX) continue;
+        if (get_path(ids[i], NULL, path) != NC_NOERR || tally_of(path) != file->tally) continue;
+        namesakes++;
+        id = ids[i];
+    }
+    free(ids);
+    /* Another open of the same path must keep its reads. */
+    if (namesakes != 1 || count_requests(id, &pending) != NC_NOERR) return true;
+    return pending > 0 && has_pending_writes(id, count_requests, cancel);
+}
+
+void look_for_static_abort(const struct file *file) {
+    bool may_lose_writes = file->is_main_handle && !(file->mode & MPI_MODE_RDONLY) && !file->is_created_by_pnetcdf;
+    if (may_lose_writes && pnetcdf_call != CLOSING && is_in_pnetcdf_abort())
+        is_pnetcdf_dropping_requests = may_static_abort_drop_writes(file);
 }
 
 void forget_dropped_writes(const struct file *closed) {
@@ -185,11 +223,6 @@ static int read_format(MPI_File handle, int *format) {
         if (memcmp(found, HDF5_SIGNATURE, sizeof found) == 0) *format = NC_FORMAT_NETCDF4;
     }
     return NC_NOERR;
-}
-
-bool may_have_hdf5_signature(MPI_File handle) {
-    int format;
-    return read_format(handle, &format) != NC_NOERR || format == NC_FORMAT_NETCDF4;
 }
 
 static _Thread_local bool is_looking;

@@ -83,11 +83,9 @@ int path_after_sync(struct path_handle *handle, struct comm ranks);
 void path_sync_beside(struct path_handle *handle, struct path_handle *synced);
 /* Has MPI_Finalize take this rank's changes for unsynced. */
 void path_discount_syncs(struct path_handle *handle);
-/* Has the close remembered for take_doubted_saves_back. All ranks call this, or none. */
-void path_doubt_close(struct path_handle *handle);
-/* Frees the handle. Only the first rank is told what became of the file. */
+/* Frees the handle. Only the first rank is told what became of the file, but all are if an abort has left it torn. */
 int path_end(struct path_handle *handle, struct comm ranks, enum ending ending,
-             bool *has_committed, bool *has_written_in_place);
+             bool *has_committed, bool *has_written_in_place, bool *is_left_torn);
 /* Tells the job's later writers of the readers that were opened before it had a name. */
 void path_name_readers(uint64_t job);
 /* Removes old versions from the disk of this open file. Says whether a write that found no room may now. */
@@ -101,6 +99,8 @@ int path_delete(const char *path, uint64_t job, bool *had_draft);
 bool path_is_open(const char *path, uint64_t job(void));
 /* Whether the job's bytes of the file are in a draft, and if so the path of that. */
 bool path_of_draft(const char *path, uint64_t job, char draft[4096]);
+/* A number that is the same for all the spellings of the path. */
+uint64_t path_identity(const char *path);
 /* The length of the path's prefix for ROMIO, such as "lustre:", or zero. */
 size_t path_driver_length(const char *path);
 

@@ -17,6 +17,8 @@
 #include "routing.h"
 #include "settings.h"
 
+#define COUNT_OF(array) (sizeof array / sizeof *array)
+
 /* A draft whose writes are watched: see failed_writes.c. */
 struct watch {
     uint64_t device, inode;
@@ -58,6 +60,10 @@ struct file {
     /* The hash of the path that the program gave, and where that has led. */
     uint64_t tally;
     struct route route;
+    /* Unlike the tally, this is the same for all the spellings of the path. */
+    uint64_t identity;
+    /* Whether the open may create the file, and so expects no earlier save in it. */
+    bool starts_afresh;
     /* The job's name, or zero. */
     uint64_t job;
     /* Whether it counts as an open without that name. An ordinary path is then left to MPI. */
@@ -94,29 +100,20 @@ struct file {
     void *opener;
     /* Whether it is open as HDF5 writes a file: with MPI_MODE_RDWR, and on no predefined communicator. */
     bool may_be_hdf5;
-    /* Null unless an HDF5 that has symbols has opened it. */
+    /* Null unless HDF5 has opened it. */
     const bool *hdf5_shutdown_flag;
     /* Whether it was created with HDF5's own open on the stack. */
     bool is_created_by_hdf5;
-    /* Whether it was created over an HDF5 file, by a program whose HDF5 has no symbols. */
-    bool may_replace_hdf5;
-    /* If it may be HDF5's: how many bytes this rank has written. */
-    _Atomic uint64_t written;
     /* Whether this rank has created or written it since the last sync that the program asked for. */
     _Atomic bool lacks_flush;
     /* Whether a library has synced it by itself since then: see library_syncs.c. */
     bool is_synced_by_library;
-    /* Whether netCDF has opened it, or is there without the symbols to tell by. */
-    bool may_be_netcdf;
-    /* Whether its first sync may have come through an HDF5 that has no symbols. */
-    bool may_be_nameless_hdf5;
+    bool is_opened_by_netcdf;
     _Atomic bool has_tried_to_sync;
     /* Whether its close is to fail, and to leave what was written in sight. */
     bool is_unfinished;
     /* Whether its close must fail for a read. The calls before go on, since PnetCDF's ranks would part ways. */
     _Atomic bool has_lost_read;
-    /* Whether its close is to be taken back if the program fails next. */
-    bool is_doubted;
     /* Whether its close is to commit nothing, and succeed. */
     bool is_aborted;
     /* Whether an exit handler has opened it during MPI_Abort. */
@@ -268,8 +265,6 @@ extern _Atomic bool is_aborting;
 void watch_for_exit(void);
 /* A program is ENDING within MPI_Finalize, or an exit with status 0. Within any other exit it is FAILING. */
 enum program_end { GOING_ON, ENDING, FAILING } program_end(void);
-/* This is cheap, but misses the part of an exit that comes before its handlers. */
-bool has_end_begun(void);
 
 /* finalize.c */
 
@@ -385,6 +380,8 @@ bool is_same_object(const void *place, const void *other);
 bool may_be_profiler(void *place);
 /* A program does not export the symbols of a static library, but lists them unless it has been stripped. */
 void *find_in_program(const char *name);
+/* A symbol of the program or library at `place`, or null. */
+void *find_in_object(const void *place, const char *name);
 /* A function of a library, which may be shared or static. */
 struct function {
     const char *name;
@@ -403,40 +400,37 @@ bool is_hdf5(void *caller);
 /* Whether `place` is in that, or in a program or library that has HDF5 linked into it. */
 bool contains_hdf5(void *place);
 
-/* stripped.c */
+/* hidden_libraries.c */
 
-#ifdef __x86_64__
-enum { KNOWS_NAMELESS_FUNCTIONS = true };
-#else
-enum { KNOWS_NAMELESS_FUNCTIONS = false };
-#endif
-/* Whether this thread is known to be in a function that can give this name and message in an error. */
-bool is_within_nameless(const char *name, const char *message);
+/* The name of a library that lies on the stack, from `caller` on, without its symbols. Otherwise null. */
+const char *find_hidden_library(void *caller);
+
+/* refusals.c */
+
+/* Collective, before the open of a file of Sheaf's. Gives the class with which that must fail, or success. */
+int check_open(const struct file *file, MPI_Comm comm, const char *path);
+/* Says whether this process has given up its last save of the file, without an error. */
+void set_given_up(uint64_t identity, bool is_so);
 
 /* hdf5_closes.c */
 
 #define HDF5_SIGNATURE "\211HDF\r\n\032\n"
-/* Collective. Follows an open, once the file is listed. */
-void look_for_hdf5_create(struct file *file, const char *path);
-/* Whether the file's HDF5 is in H5close, or in what it does at a program's end. False if it has no symbols. */
+#define HDF5_SHUTDOWN_FLAG "H5_libterm_g"
+/* Follows an open. */
+void look_for_hdf5(struct file *file);
+/* Whether the file's HDF5 is in H5close, or in what it does at a program's end. */
 bool is_in_hdf5_shutdown(const struct file *file);
 /* Whether this call may be H5Fcreate's, which has just opened the file. */
 bool is_in_hdf5_create(const struct file *file, void *caller);
-/* Whether this sync may be one that HDF5 makes as it shuts down. */
-bool may_be_sync_at_shutdown(const struct file *file);
-/* Collective, before a close. Whether the end of the program has left the file unfinished, and if so, who is
+/* Collective, before a close. Whether H5close or the program's end has left the file unfinished, and if so, who is
  * closing it on this rank. Any file but HDF5's counts as finished. */
 enum hdf5_close { FINISHED, UNFINISHED_BY_PROGRAM, UNFINISHED_BY_HDF5 };
-enum hdf5_close judge_hdf5_close(struct file *file, void *caller);
-/* Collective, before a close that counts as finished. Whether H5close has found the file unflushed. */
-bool is_left_to_h5close(struct file *file);
-/* Collective, before a close. Whether it is that of an H5Fcreate which is failing. */
-bool is_refused_by_hdf5(struct file *file);
+enum hdf5_close judge_hdf5_close(struct file *file);
+/* Before a close. Whether it is that of an H5Fcreate which is failing. */
+bool is_refused_by_hdf5(const struct file *file);
 
 /* hdf5_bookkeeping.c */
 
-/* Whether these bytes are all of a file, which has only a root group with nothing in it. */
-bool is_empty_hdf5_file(const void *bytes, size_t length);
 /* Whether a write has only what HDF5 writes at every close. */
 bool is_hdf5_bookkeeping(const void *buffer, MPI_Count count, MPI_Datatype type);
 
@@ -449,8 +443,6 @@ void route_around_subfiling(const char *path, struct route *route);
 
 /* Whether this thread is in netCDF's open or create. */
 bool is_in_netcdf_open(void);
-/* Whether the call may have come through a netCDF that has no symbols. */
-bool is_from_nameless_netcdf(void *caller);
 /* Whether the sync that this thread is making is one for which the program has not asked. */
 bool is_librarys_own_sync(struct file *file, void *caller);
 
@@ -492,6 +484,8 @@ extern _Thread_local enum creation next_creation;
 extern _Thread_local enum pnetcdf_call { NO_CALL, OPENING, SYNCING, CLOSING } pnetcdf_call;
 /* Whether this ncmpi_close has found writes pending. It drops them, closes the file, and only then fails. */
 extern _Thread_local bool is_pnetcdf_dropping_requests;
+/* Before a close. Sets that for the ncmpi_abort of a static PnetCDF. */
+void look_for_static_abort(const struct file *file);
 /* In each close, where `closed` is null for a file that is only MPI's. Keeps that mark from the next file. */
 void forget_dropped_writes(const struct file *closed);
 /* Whether a read that fails may lose bytes. To make room for a header PnetCDF writes what it reads, whatever the result. */
@@ -514,8 +508,6 @@ bool defer_clobber_in_create(const char *path, enum clobber clobber);
 /* For a PnetCDF that reads a file's format by itself. False if the local file will do. Otherwise
  * `descriptor` is the result of its open. */
 bool open_for_format(const char *path, int *descriptor);
-/* True also if the file cannot be read. */
-bool may_have_hdf5_signature(MPI_File handle);
 /* Opens a stored file for reading, in place of one of PnetCDF's POSIX calls. */
 int open_to_look(const char *path, MPI_File *handle);
 /* Whether the path leads to a stored file that is known to exist. */

@@ -8,7 +8,7 @@ void route_around_subfiling(const char *path, struct route *route) {
     /* The function has had two names. */
     static struct function opening[] = {{.name = "H5_open_subfiling_stub_file"}, {.name = "H5FD__subfiling_open_stub_file"}};
     bool is_sheafs = route->kind == ORDINARY || route->kind == STORED;
-    if (!is_sheafs || !is_within_any(opening, sizeof opening / sizeof *opening)) return;
+    if (!is_sheafs || !is_within_any(opening, COUNT_OF(opening))) return;
     fprintf(stderr, "sheaf: %s %s: HDF5's subfiling driver does not write through MPI-IO. Use H5Pset_fapl_mpio\n", path,
             route->kind == STORED ? "cannot be a stored file" : "is left to MPI, and a crash may leave half of it");
     route->kind = route->kind == STORED ? REFUSED : LEFT_TO_MPI;

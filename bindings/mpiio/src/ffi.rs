@@ -19,7 +19,6 @@ use crate::error::{Class, Result};
 use crate::file::{File, Mode, Transfer};
 use crate::handle::{self, StartAt, Whence};
 use crate::mpi::{Datatype, MpiComm, note_reason};
-use crate::regrets::{self, Regret};
 use crate::user_buffer::BufferArguments;
 use crate::view::ViewArguments;
 
@@ -101,23 +100,6 @@ extern "C" fn core_close(
     let how = if leaves_commit_to_another { Closing::HandOver } else { Closing::Commit };
     *has_committed = false;
     guarded(|| file.handle.into_inner().close(how).map(|found| *has_committed = found))
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn core_close_in_doubt(file: Box<Handle>, has_committed: &mut bool) -> c_int {
-    let (comm, name, job) = {
-        let file = &file.lock().file;
-        (file.comm, file.open.name().clone(), file.mode.job)
-    };
-    let outcome = core_close(file, false, has_committed);
-    if outcome == 0 && *has_committed {
-        // The commit stands anyway.
-        guarded(|| {
-            regrets::remember(Regret::Stored(sheaf_file::Regret::after_close(comm, name, job)?));
-            Ok(())
-        });
-    }
-    outcome
 }
 
 #[unsafe(no_mangle)]

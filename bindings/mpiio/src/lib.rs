@@ -25,7 +25,6 @@ mod handle;
 mod hub;
 mod layout;
 mod mpi;
-mod regrets;
 mod routes;
 mod routing;
 mod settings;

@@ -18,7 +18,6 @@ use sheaf_paths::{Alarm, Ending, ErrorKind, MpiFile, Place, Request, Route, Span
 use crate::error::{Class, Error, Result};
 use crate::ffi::guarded;
 use crate::mpi::MpiComm;
-use crate::regrets::{self, Regret};
 use crate::routes::ROUTES;
 
 type Handle = Mutex<sheaf_paths::Handle>;
@@ -293,25 +292,21 @@ extern "C" fn path_discount_syncs(handle: &Handle) {
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn path_doubt_close(handle: &Handle) {
-    handle.lock().doubt_close();
-}
-
-#[unsafe(no_mangle)]
 extern "C" fn path_end(
     handle: Box<Handle>,
     comm: MpiComm,
     ending: Ending,
     has_committed: &mut bool,
     has_written_in_place: &mut bool,
+    is_left_torn: &mut bool,
 ) -> c_int {
     guarded(|| {
         let handle = handle.into_inner();
         let ended = handle.end(comm.into(), ending).map_err(translate)?;
         ended.notices.into_iter().for_each(say_once);
-        ended.regret.map(Regret::Ordinary).into_iter().for_each(regrets::remember);
         *has_committed = ended.has_committed;
         *has_written_in_place = ended.has_written_in_place;
+        *is_left_torn = ended.is_left_torn;
         Ok(())
     })
 }
@@ -367,6 +362,12 @@ unsafe extern "C" fn path_of_draft(path: *const c_char, job: u64, draft: &mut [u
         refusal.message.into_iter().for_each(|why| say_once(format!("{place} may be torn: {why}")));
     }
     found.inspect(|found| copy_out(found.as_os_str().as_bytes(), draft)).is_some()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn path_identity(path: *const c_char) -> u64 {
+    // SAFETY: the shim passes a terminated string.
+    unsafe { place_of(path) }.map_or(0, |place| place.identity())
 }
 
 #[unsafe(no_mangle)]

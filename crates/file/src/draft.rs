@@ -4,7 +4,6 @@
 //! and the others are in [`StoredBytes`]. Publishing moves bytes to the overlay if they are few,
 //! and otherwise to the draft. A collective write is published before it returns.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -71,11 +70,6 @@ pub struct OpenDraft {
     source: Option<Source>,
     /// Calls through handles that have outlasted the open fail.
     has_ended: bool,
-}
-
-thread_local! {
-    /// The run as which this thread has last tried to commit a draft.
-    pub static LAST_COMMITTER: Cell<RunId> = const { Cell::new(RunId(0)) };
 }
 
 /// Whether `runs` are too many and too short for a rank to store or fetch by itself.
@@ -712,7 +706,6 @@ impl OpenDraft {
     }
 
     fn commit(&self, mut draft: Draft, declared: u64) -> Result<()> {
-        LAST_COMMITTER.set(draft.owner());
         let outcome = self.stored.session.wait(draft.commit_and_leave(declared));
         self.after_leaving(draft);
         outcome

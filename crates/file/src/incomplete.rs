@@ -11,7 +11,7 @@ use crate::session::session;
 
 /// How often an open tries to save the file while the job's other opens do so too. A try also fails
 /// beside a rival that has yet to commit.
-pub const MOST_TRIES: u32 = 8;
+const MOST_TRIES: u32 = 8;
 
 pub fn name_for(file: &FileName) -> Result<FileName> {
     FileName::new(&format!("{file}.incomplete"))

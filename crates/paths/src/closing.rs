@@ -19,7 +19,6 @@ use crate::error::{
 };
 use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Locked, Member, PreviousCopy, Reason, Record, Stage, Wait};
-use crate::regret::Regret;
 use crate::rivals::{self, Overtaken, Own, conflict};
 use crate::{earlier, outdated, previous, replaced, rights, undo};
 
@@ -64,12 +63,10 @@ pub struct Ended {
     pub has_committed: bool,
     /// Whether the previous version has been kept as the [replaced](crate::replaced) one.
     pub(crate) has_kept_replaced: bool,
-    /// The inode of the draft that the handle has left.
-    pub(crate) inode: u64,
     /// Whether the handle has changed the file itself.
     pub has_written_in_place: bool,
-    /// On every rank, if the close was [doubted](crate::Handle::doubt_close) and has saved the file.
-    pub regret: Option<Regret>,
+    /// On every rank, whether an abort could not put the previous bytes back, as beside another writer.
+    pub is_left_torn: bool,
     /// What the user must be told.
     pub notices: Vec<String>,
 }
@@ -129,7 +126,6 @@ pub fn leave(
         draft.is_spoiled |= outcome.is_err();
         ended.notices.extend(rights::notice_of_lost_group(place, &before, draft));
         let has_committed = matches!(outcome, Ok(true));
-        ended.inode = draft.inode;
         let has_replaced = has_committed || before.copy != draft.copy;
         ended.has_kept_replaced = has_replaced && place.replaced(id).is_file();
         follow_idle_writers(place, job, &before, draft);

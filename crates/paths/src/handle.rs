@@ -26,7 +26,6 @@ use crate::guard::Guard;
 use crate::place::{Note, Place, random};
 use crate::reading::ReaderNote;
 use crate::record::{Access, Draft, Locked, Member, PreviousCopy, Record, Stage, Wait};
-use crate::regret::Regret;
 use crate::rivals::{self, Own, conflict};
 use crate::undo::Undo;
 use crate::writers::Writer;
@@ -115,7 +114,6 @@ pub struct Handle {
     /// Whether the draft has been left without the file's tail, for a resize that is yet to be made.
     has_cut_early: bool,
     is_kept_for_user: bool,
-    is_close_doubted: bool,
     /// Whether this rank has seen that another handle's close has failed.
     is_stranded: bool,
     /// What [`ENDS`] was when this rank last looked for that.
@@ -184,7 +182,6 @@ impl Handle {
             has_excused_loss: false,
             has_cut_early: false,
             is_kept_for_user: false,
-            is_close_doubted: false,
             is_stranded: false,
             ends_at_last_check: None,
             ends_at_last_look: None,
@@ -785,11 +782,6 @@ impl Handle {
         self.is_unsynced |= self.has_changed;
     }
 
-    /// Has the close give a [`Regret`]. All ranks call this, or none.
-    pub fn doubt_close(&mut self) {
-        self.is_close_doubted = true;
-    }
-
     /// Whether the program has emptied the draft after a failure only to free its room. That is no save.
     fn is_given_up(&self) -> bool {
         self.has_excused_loss && self.size().is_none_or(|size| size == 0)
@@ -810,8 +802,9 @@ impl Handle {
         }
         let [has_changed, is_unsynced] = comm.any_each([self.has_changed, self.is_unsynced]);
         let loss = comm.agree(self.loss().map_or(Ok(()), |kind| Err(kind.because(""))));
-        let undo = self.undo.take().filter(|_| ending == Ending::Abort);
-        // Once the bytes are back, nothing is left to abort.
+        let is_abort = ending == Ending::Abort;
+        let undo = self.undo.take().filter(|_| is_abort);
+        // Once the bytes are back, nothing is left to abort. Only the leader knows that.
         let ending = if undo.is_some() { Ending::Commit } else { ending };
         let undone = undo.map_or(Ok(()), |undo| undo.apply(&self.place));
         let changes = if let Err(Error { kind, .. }) = undone {
@@ -857,14 +850,9 @@ impl Handle {
             comm.barrier();
             return Err(error);
         }
-        if self.is_close_doubted && has_changed {
-            let saved = self.place.version().ok().flatten();
-            let was_renamed = comm.any(ended.has_committed);
-            // Another program's file may have the name already.
-            let inode = comm.broadcast(ended.inode);
-            let saved = saved.filter(|found| !was_renamed || found.inode == inode);
-            let Self { place, job, draft, .. } = self;
-            ended.regret = saved.map(|saved| Regret { place, job, draft, saved, was_renamed });
+        if is_abort {
+            let has_copy = || previous::exists(&self.place, self.job).unwrap_or(true);
+            ended.is_left_torn = comm.any(comm.rank == 0 && ending == Ending::Abort && has_copy());
         }
         Ok(ended)
     }

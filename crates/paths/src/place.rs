@@ -35,6 +35,7 @@ use std::{fmt, fs, io};
 
 use rustix::fs::StatVfs;
 use sheaf_core::timeouts;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::entry::{Entry, Version};
 use crate::error::{if_present, insist};
@@ -170,6 +171,12 @@ impl Place {
                 || path.starts_with(driver.to_uppercase().as_bytes())
         };
         path.split_at(DRIVERS.into_iter().find(is_used).map_or(0, str::len))
+    }
+
+    /// A number that is the same for all the paths that lead to this name in this directory.
+    pub fn identity(&self) -> u64 {
+        let (device, inode) = self.dir.identity().unwrap_or_default();
+        xxh3_64_with_seed(self.name().as_bytes(), inode ^ device.rotate_left(32))
     }
 
     pub(crate) fn file(&self) -> Entry {

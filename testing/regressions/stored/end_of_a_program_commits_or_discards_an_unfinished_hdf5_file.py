@@ -3,7 +3,7 @@
 Each case follows a whole save of ones, and gives what the restart must read, and what the unfinished file must hold."""
 from concurrent.futures import ThreadPoolExecutor
 
-from hdf5_endings import ROUTES, Run, hdf5_program, run, verdict
+from hdf5_endings import ROUTES, Run, hdf5_program, verdict
 
 COMMITTED = "2 2", None
 CASES = {
@@ -22,11 +22,10 @@ CASES = {
     "latest together create a b flush finalize": COMMITTED,
     "open a b flush finalize": COMMITTED,
     "create a b close exit2": COMMITTED,
+    "create a b later exit0 close finalize": COMMITTED,
+    "create a b later exit0 flush finalize": COMMITTED,
 }
-# Only symbols show that these are the program's own calls.
-OWN = "create a b later exit0 close finalize", "create a b later exit0 flush finalize"
-shared, stripped = hdf5_program("hdf5_last_steps.c"), hdf5_program("hdf5_last_steps.c", linking="static")
-run("strip", stripped)
+programs = hdf5_program("hdf5_last_steps.c"), hdf5_program("hdf5_last_steps.c", linking="static")
 
 
 def mistake(case):
@@ -37,8 +36,7 @@ def mistake(case):
     return found != due and f"{program.name} {prefix} {steps}: {found}"
 
 
-cases = [(program, prefix, *case) for program, own in [(shared, COMMITTED), (stripped, ("1 1", "2 2"))] for prefix in ROUTES.values()
-         for case in (CASES | dict.fromkeys(OWN, own)).items()]
+cases = [(program, prefix, *case) for program in programs for prefix in ROUTES.values() for case in CASES.items()]
 with ThreadPoolExecutor(4) as pool:
     wrong = list(filter(None, pool.map(mistake, cases)))
 verdict(not wrong, f"of {len(cases)} endings, these went wrong: {wrong}")

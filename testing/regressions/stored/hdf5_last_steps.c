@@ -7,7 +7,8 @@
  *   apart              has each rank open the file by itself           meet   waits for all ranks
  *   raw                opens FILE.raw through MPI-IO itself, and writes to it    unraw  closes that
  *   first-ends         has rank 0 finalize and return at once         wait   waits for a file named go
- *   shut               calls H5close                                   drop   deletes the file $OLDER
+ *   shut               calls H5close                                   again  makes anew the settings that H5close has closed
+ *   respell            uses the path $SPELLING from then on
  * With EARLY set, HDF5 starts before MPI, and so closes nothing in MPI_Finalize. */
 #include <hdf5.h>
 #include <stdio.h>
@@ -31,6 +32,12 @@ static void move(const char *name, int writes) {
     else H5Dread(set, H5T_NATIVE_INT, memory, own, H5P_DEFAULT, cells);
     if (!writes && rank == 0) memcmp(cells, cells + 1, sizeof cells - sizeof *cells) ? printf("? ") : printf("%d ", cells[0]);
     H5Dclose(set);
+}
+
+static void make_settings(void) {
+    settings = H5Pcreate(H5P_FILE_ACCESS);
+    creation = H5Pcreate(H5P_FILE_CREATE);
+    H5Pset_fapl_mpio(settings, MPI_COMM_WORLD, MPI_INFO_NULL);
 }
 
 static void create(void) {
@@ -59,6 +66,7 @@ static void take_steps(void) {
         if (IS("meet")) MPI_Allreduce(MPI_IN_PLACE, &(int){0}, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
         if (IS("create")) create();
         if (IS("open") || IS("show")) file = H5Fopen(path, IS("open") ? H5F_ACC_RDWR : H5F_ACC_RDONLY, settings);
+        if (IS("respell")) path = getenv("SPELLING");
         if (IS("a") || IS("b")) move(step, 1);
         if (IS("note")) H5Aclose(H5Acreate(file, "note", H5T_NATIVE_INT, H5Screate(H5S_SCALAR), H5P_DEFAULT, H5P_DEFAULT));
         if (IS("show") && file >= 0) move("a", 0), move("b", 0);
@@ -68,7 +76,7 @@ static void take_steps(void) {
         if (IS("raw")) write_raw();
         if (IS("unraw")) MPI_File_close(&raw);
         if (IS("shut")) H5close();
-        if (IS("drop") && rank == 0) MPI_File_delete(getenv("OLDER"), MPI_INFO_NULL);
+        if (IS("again")) make_settings();
         if (IS("finalize")) MPI_Finalize();
         if (IS("first-ends") && rank == 0) exit(MPI_Finalize());
         while (IS("wait") && access("go", F_OK) != 0) usleep(10000);
@@ -88,9 +96,7 @@ int main(int count, char **words) {
     path = words[1];
     value = atoi(words[2]);
     steps = words + 3;
-    settings = H5Pcreate(H5P_FILE_ACCESS);
-    creation = H5Pcreate(H5P_FILE_CREATE);
-    H5Pset_fapl_mpio(settings, MPI_COMM_WORLD, MPI_INFO_NULL);
+    make_settings();
     take_steps();
     return 0;
 }

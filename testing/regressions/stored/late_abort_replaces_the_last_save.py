@@ -3,7 +3,6 @@
 The abort succeeds, and what was written stays in sight. The next save must be committed."""
 
 import os
-import platform
 import re
 
 from hdf5_endings import HERE, ROUTES, SCRATCH, Run, compiled, require, verdict
@@ -21,8 +20,6 @@ static int give_up(int file) {{
 #include "{HERE}/pnetcdf_pending.c"
 """
 LINKINGS = {"shared": ["-lpnetcdf"], "static": ["-l:libpnetcdf.a"]}
-if platform.machine() == "x86_64":
-    LINKINGS["stripped"] = ["-s", "-l:libpnetcdf.a"]
 
 
 def outcome(program, prefix, is_linked=False, **env):
@@ -45,7 +42,7 @@ for linking, flags in LINKINGS.items():
     source.write_text(SOURCE)
     program = compiled(source, *flags, cc="mpicc.openmpi")
     for route, prefix in ROUTES.items():
-        found = outcome(program, prefix, **({"INDEPENDENT": 1} if linking != "stripped" else {}))
+        found = outcome(program, prefix, INDEPENDENT=1)
         if found != (0, "1 1", "2 2", "3 3"):
             wrong[linking, route] = found
     if linking == "shared" and (found := outcome(program, "", is_linked=True)) != (0, "1 1", None, "3 3"):

@@ -3,7 +3,7 @@
 at ncmpi_close, which drops it and fails. The job's next save must be committed, and so must one that drops only a read."""
 from hdf5_endings import HERE, ROUTES, SCRATCH, Run, compiled, verdict
 
-program = compiled(HERE / "pnetcdf_pending.c", "-s", "-l:libpnetcdf.a", cc="mpicc.openmpi")
+program = compiled(HERE / "pnetcdf_pending.c", "-l:libpnetcdf.a", cc="mpicc.openmpi")
 # What each job does in turn, with its number for the value, and what a restart must then read.
 CASES = [("whole", 1), ("write", 1), ("independent", 1), ("write whole", 4), ("read", 5), ("elsewhere whole", 6)]
 wrong = []

@@ -1,10 +1,9 @@
 #!/usr/bin/python3
 """Promise 90, with no earlier version: an unfinished HDF5 file is not committed, and is saved as FILE.incomplete. So are the bytes of
 one that HDF5 never closes. A file that the program writes by itself is committed by its exit handler, whatever HDF5 is linked into it."""
-from hdf5_endings import Cluster, Folder, Run, exported, hdf5_program, run, verdict
+from hdf5_endings import Cluster, Folder, Run, exported, hdf5_program, verdict
 
 program = hdf5_program("hdf5_last_steps.c", linking="static")
-run("strip", program)
 flat = Folder()
 flat.env = flat.env | {"SHEAF_FORMAT": "flat"}
 found = {}

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Promise 90. A model leaves a file to H5close, and then fails. In every store the restart must read the save before, and what was
-written must stay in sight. A save that the model has flushed, that is the only one, or after which it has gone on, must stand."""
+written must stay in sight. So it must if it is the first, or the model has gone on. A save that was flushed must stand."""
 import re
 
 from every_store import Paths, on_every_store
@@ -10,9 +10,9 @@ program = hdf5_program("hdf5_last_steps.c")
 # Whether a save comes before, the steps, and what the file and the unfinished one must then have.
 CASES = [
     (True, "create a b shut finalize exit2", ("1 1", "2 2")),
-    (False, "create a b shut finalize exit2", ("2 2", None)),
+    (False, "create a b shut finalize exit2", ("", "2 2")),
     (True, "create a b flush shut finalize exit2", ("2 2", None)),
-    (True, "create a b shut raw unraw finalize exit2", ("2 2", None)),
+    (True, "create a b shut raw unraw finalize exit2", ("1 1", "2 2")),
 ]
 
 
@@ -33,4 +33,4 @@ def problems(store):
 
 
 found = on_every_store(problems)
-verdict(not found, "; ".join(found) or "just the doubtful saves were taken back")
+verdict(not found, "; ".join(found) or "just the flushed save was committed")

@@ -1,13 +1,12 @@
 #!/usr/bin/python3
-"""Promise 90: HDF5's own close of an unsynced file at the program's end commits nothing. After one of two fields, a model calls H5close.
-It is then killed, or it fails in its first save, or it fails and is static and stripped. Each control leaves H5close out."""
+"""Promise 90: H5close commits no file that was not flushed. After one of two fields, a model calls H5close.
+It is then killed, or it fails in its first save, or it fails and is static. Each control leaves H5close out."""
 from concurrent.futures import ThreadPoolExecutor
 
 from hdf5_endings import ROUTES, Run
 from steps import HERE, SCRATCH, hdf5_program, require, run, verdict
 
-usual, stripped = hdf5_program("hdf5_last_steps.c"), hdf5_program("hdf5_last_steps.c", linking="static")
-run("strip", stripped)
+usual, static = hdf5_program("hdf5_last_steps.c"), hdf5_program("hdf5_last_steps.c", linking="static")
 header, killed = SCRATCH / "killed.h", SCRATCH / "killed"
 header.write_text("#include <signal.h>\n#include <stdlib.h>\n#define exit(status) raise(SIGKILL)\n")
 run("env", "-C", SCRATCH, "h5pcc.openmpi", "-shlib", f"-include{header}", HERE / "hdf5_last_steps.c", "-o", killed)
@@ -15,7 +14,7 @@ run("env", "-C", SCRATCH, "h5pcc.openmpi", "-shlib", f"-include{header}", HERE /
 CASES = {
     "killed": (killed, "meet exit2", "1 1"),
     "first save": (usual, "finalize exit2", ""),
-    "stripped": (stripped, "finalize exit2", "1 1"),
+    "static": (static, "finalize exit2", "1 1"),
 }
 
 

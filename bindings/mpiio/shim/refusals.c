@@ -1,0 +1,62 @@
+/* The opens of Sheaf's files that are refused, since they could lead to a wrong restart or a wrong read. */
+#include "shim.h"
+
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+
+/* The files of which this process has given a save up, in a close that returned no error. The program may take that
+ * save for committed, and would then take what it finds in the file for that save. */
+static struct given_up {
+    uint64_t identity;
+    struct given_up *next;
+} *given_up;
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+
+/* The list's pointer to this file, or else the null pointer at the list's end. The caller holds the lock. */
+static struct given_up **link_to(uint64_t identity) {
+    struct given_up **link = &given_up;
+    while (*link && (*link)->identity != identity) link = &(*link)->next;
+    return link;
+}
+
+void set_given_up(uint64_t identity, bool is_so) {
+    pthread_mutex_lock(&lock);
+    struct given_up **link = link_to(identity), *found = *link;
+    if (is_so && !found) {
+        *link = allocate(sizeof **link);
+        (*link)->identity = identity;
+    } else if (!is_so && found) {
+        *link = found->next;
+        free(found);
+    }
+    pthread_mutex_unlock(&lock);
+}
+
+static bool is_given_up(uint64_t identity) {
+    pthread_mutex_lock(&lock);
+    bool is_so = *link_to(identity);
+    pthread_mutex_unlock(&lock);
+    return is_so;
+}
+
+int check_open(const struct file *file, MPI_Comm comm, const char *path) {
+    const char *hidden = file->mode & MPI_MODE_RDONLY ? NULL : find_hidden_library(file->opener);
+    /* PnetCDF's second handle belongs to an open that has been let through. */
+    bool needs_last_save = !file->starts_afresh && !file->is_for_independent_mode;
+    /* For each reason, the lowest rank that has it. That one prints it. */
+    enum { HIDDEN, GIVEN_UP, REASONS };
+    int rank = file->ranks.rank, none = file->ranks.size;
+    int first[REASONS] = {[HIDDEN] = hidden ? rank : none,
+                          [GIVEN_UP] = needs_last_save && is_given_up(file->identity) ? rank : none};
+    PMPI_Allreduce(MPI_IN_PLACE, first, REASONS, MPI_INT, MPI_MIN, comm);
+    if (first[HIDDEN] == rank)
+        fprintf(stderr, "sheaf: cannot open %s for writing: the program has a static %s and has been stripped, so its "
+                        "unfinished saves cannot be told from whole ones. Keep its symbols, or link %s dynamically\n",
+                path, hidden, hidden);
+    if (first[HIDDEN] != none) return MPI_ERR_UNSUPPORTED_OPERATION;
+    if (first[GIVEN_UP] == rank)
+        fprintf(stderr, "sheaf: cannot open %s: this job has left its last save of it unfinished. Save it anew, and "
+                        "close it with H5Fclose, nc_close or ncmpi_close\n", path);
+    return first[GIVEN_UP] != none ? MPI_ERR_IO : MPI_SUCCESS;
+}
