@@ -22,10 +22,10 @@ fn main() -> Result<(), SheafError> {
         Err(error) => return Err(error),
     };
     height.iter_mut().for_each(|cell| *cell += 0.5);
-    let saving = job.begin_save("lake", Checkpoint(step), &[View::new(&block, &height)]);
+    let saving = job.begin_save("lake", Checkpoint(step), &[View::new(&block, &height)])?;
     // The model would go on here, and may change `height`.
     saving.wait()?;
     println!("saved step {step}, at a height of {}", height[103]);
-    job.leave();
+    job.leave()?;
     Ok(())
 }

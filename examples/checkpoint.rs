@@ -21,6 +21,6 @@ fn main() -> Result<(), SheafError> {
     let count = u64::from_le_bytes(count) + 1;
     job.write_all(&file, Checkpoint(newest + 1), 8 * ranks, &pieces, &count.to_le_bytes())?;
     println!("rank {rank} has run {count} times");
-    job.leave();
+    job.leave()?;
     Ok(())
 }

@@ -142,9 +142,11 @@ enum {
     SHEAF_SNAPSHOT /* a copy of it, in memory that the job keeps for the next time */
 };
 
-/* Begin sheaf_save or sheaf_write_all in the background. They fail only if `job` is NULL: every
- * other error, and success, comes from sheaf_wait. Any other collective call, another begin
- * included, first waits for the save to end. */
+/* Begin sheaf_save or sheaf_write_all in the background. That save's error, or its success, comes
+ * from sheaf_wait. Any other collective call, another begin included, first waits for it to end.
+ *
+ * A begin returns the failure of the save that began before it, if nobody has waited for that. The
+ * new save has begun all the same, and its memory stays lent. */
 int sheaf_begin_save(sheaf_job *job, const char *file, uint64_t checkpoint,
                      const sheaf_array *arrays, size_t count, int mode);
 int sheaf_begin_write(sheaf_job *job, const char *file, uint64_t checkpoint, uint64_t file_size,
@@ -206,7 +208,7 @@ int sheaf_test(sheaf_job *job);
 int sheaf_wait(sheaf_job *job);
 
 /* Leaves the job and frees it. Takes a few seconds at most, once any save in the background has
- * ended. NULL is allowed. */
+ * ended. Returns that save's failure, if nobody has waited for it. NULL is allowed. */
 int sheaf_leave(sheaf_job *job);
 
 /* This process's rank, and how many ranks there are. */

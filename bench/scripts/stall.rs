@@ -45,7 +45,7 @@ fn main() -> Result<(), SheafError> {
         // All ranks start each copy together, so that they contend alike.
         job.pin(&file, None).ok();
         let began = Instant::now();
-        let saving = job.begin_save(&file, Checkpoint(newest + round), &views);
+        let saving = job.begin_save(&file, Checkpoint(newest + round), &views)?;
         times[1].push(began.elapsed());
         saving.wait()?;
     }
@@ -61,6 +61,6 @@ fn main() -> Result<(), SheafError> {
             stall[1] / copy[1]
         );
     }
-    job.leave();
+    job.leave()?;
     Ok(())
 }

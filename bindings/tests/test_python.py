@@ -104,6 +104,25 @@ class Python(ClusterTest):
         second.wait()
         self.assertEqual([set(sheaf.load("f", number)["a"]) for number in (1, 2)], [{1}, {2}])
 
+    def test_a_failure_in_the_background_that_nobody_waits_for_is_raised_once(self):
+        self.job.save("f", 5, {"a": np.int8(5)})
+        self.job.begin_save("f", 1, {"a": np.int8(1)})
+        cells = np.full(1 << 20, 6.0)
+        lent = weakref.ref(cells)
+        with self.assertRaisesRegex(sheaf.Conflict, "earlier save in the background"):
+            self.job.begin_save("f", 6, {"a": cells}, snapshot=False)
+        del cells
+        self.assertIsNotNone(lent())
+        self.job.saving.wait()
+        self.assertEqual(set(sheaf.load("f", 6)["a"]), {6})
+        self.assertRaises(sheaf.Conflict, self.job.begin_save("f", 2, {}).wait)
+        self.job.begin_save("f", 7, {}).wait()
+        for ending, raised in (None, sheaf.Conflict), (SystemExit(0), sheaf.Conflict), (KeyError(), KeyError):
+            with self.assertRaises(raised), sheaf.Job.alone() as job:
+                job.begin_save("f", 3, {})
+                if ending:
+                    raise ending
+
     def test_the_newest_is_found_again_if_it_expires_before_it_is_read(self):
         self.job.save("f", 1, {"a": np.int8(1)})
         expired = self.job.find("f")

@@ -211,7 +211,8 @@ pub fn a_save_in_the_background_has_its_snapshot_and_ends_only_with_the_last_ran
             let block = vector("a", 2 * length).part(&[rank as u64 * length], &[length]);
             let mut cells = vec![number as i32; length as usize];
             _ = (rank == 1).then(|| turn.wait());
-            let saving = job.begin_save("f", Checkpoint(number), &[View::new(&block, &cells)]);
+            let saving =
+                job.begin_save("f", Checkpoint(number), &[View::new(&block, &cells)]).unwrap();
             cells.fill(-1);
             if rank == 0 {
                 assert_eq!(saving.test(), None);
@@ -221,20 +222,20 @@ pub fn a_save_in_the_background_has_its_snapshot_and_ends_only_with_the_last_ran
             assert!(cells.iter().all(|cell| *cell == number as i32));
             assert_eq!(saving.test().unwrap().unwrap().checkpoint, Checkpoint(number));
         }
-        refused(job.begin_save("f", Checkpoint(3), &[]).wait(), Status::Conflict);
+        refused(job.begin_save("f", Checkpoint(3), &[]).unwrap().wait(), Status::Conflict);
     });
 }
 
 #[test]
 pub fn leaving_waits_for_the_background_and_a_death_fails_it() {
     let rig = Rig::new();
-    let savings = rig.job(3, |job, _| job.begin_save("f", Checkpoint(1), &[]));
+    let savings = rig.job(3, |job, _| job.begin_save("f", Checkpoint(1), &[]).unwrap());
     assert!(savings.iter().all(|saving| matches!(saving.test(), Some(Ok(_)))));
     rig.share(3).in_threads(|settings| {
         let mut job = Job::join_with(&settings).unwrap();
         job.pin("f", None).unwrap();
         if settings.rank.0 != 2 {
-            refused(job.begin_save("f", Checkpoint(2), &[]).wait(), Status::PeerLost);
+            refused(job.begin_save("f", Checkpoint(2), &[]).unwrap().wait(), Status::PeerLost);
         }
     });
 }

@@ -121,7 +121,7 @@ fn a_negative_number_is_neither_saved_nor_taken_for_a_first_run() {
             for outcome in [
                 job.write_all("f", checkpoint, 1, &[], &[]),
                 job.save("f", checkpoint, &[]),
-                job.begin_save("f", checkpoint, &[]).wait(),
+                job.begin_save("f", checkpoint, &[]).unwrap().wait(),
                 job.read_all("f", Some(checkpoint), &[], &mut []),
                 job.load("f", Some(checkpoint), &mut []),
             ] {

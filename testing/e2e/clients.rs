@@ -61,7 +61,7 @@ impl Saver {
                 }
                 together.wait();
             }
-            job.leave();
+            job.leave().unwrap();
             outcomes
         }))
     }

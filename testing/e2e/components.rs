@@ -53,7 +53,8 @@ pub fn components_save_one_checkpoint_with_all_that_any_rank_lists() {
                 held.push((array("a tracer", &[3]), vec![7, 8, 9]));
             }
             let number = Checkpoint(step as u64);
-            let saved = job.begin_save_with("f", number, &views(&held), &metadata).wait().unwrap();
+            let saved =
+                job.begin_save_with("f", number, &views(&held), &metadata).unwrap().wait().unwrap();
             assert_eq!(saved.checkpoint, number);
         }
     });

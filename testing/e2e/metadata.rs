@@ -36,7 +36,10 @@ pub fn each_checkpoint_has_its_own_metadata_and_still_inherits_cells() {
             later.array_mut("a").attribute("_FillValue", -f64::NAN);
             later.array_mut("other");
         }
-        job.begin_save_with("f", Checkpoint(2), &[View::new(&part, &[7])], &later).wait().unwrap();
+        job.begin_save_with("f", Checkpoint(2), &[View::new(&part, &[7])], &later)
+            .unwrap()
+            .wait()
+            .unwrap();
         for (number, time, expected) in [(1, 0.5, [1, 2, 3]), (2, 1.0, [7, 7, 3])] {
             let (block, mut cells) = (field(), [0; 3]);
             job.load("f", Some(Checkpoint(number)), &mut [ViewMut::new(&block, &mut cells)])

@@ -205,7 +205,7 @@ pub fn play<T: Send>(share: &NodeRanks, part: impl Fn(&mut Job, usize) -> T + Sy
         let settings = file_system::through_own_client(settings, first_client);
         let mut job = Job::join_with(&settings).unwrap();
         let played = part(&mut job, settings.rank.0 as usize);
-        job.leave();
+        job.leave().unwrap();
         played
     })
 }

@@ -76,7 +76,7 @@ fn only_a_rank_that_waits_and_has_many_bytes_writes_its_own() {
         let saving = unsafe {
             job.begin_write_from(Buffers::Snapshot, "f", Checkpoint(2), SIZE, pieces, &bytes)
         };
-        saving.wait()
+        saving?.wait()
     };
     on_one_node(&rig, layout.len(), first_in_background).unwrap();
     assert_eq!(ranks_with_files(&rig, 2, &layout), [1, 2]);

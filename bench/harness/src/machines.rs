@@ -79,9 +79,7 @@ impl Machines {
         Ok(notes.chunks(SLOT as usize).map(unframe).collect::<Result<_, _>>()?)
     }
 
-    pub fn leave(self) {
-        if let Some(job) = self.job {
-            job.leave();
-        }
+    pub fn leave(self) -> Result<(), sheaf::SheafError> {
+        self.job.map_or(Ok(()), Job::leave)
     }
 }

@@ -39,7 +39,7 @@ pub fn serve_driver() -> Result<()> {
         };
     }
     match rank.route {
-        Route::Library(job) => job.leave(),
+        Route::Library(job) => job.leave()?,
         Route::Baseline(baseline) => baseline.discard(),
     }
     Ok(driver.send(&reply(Ok(None)))?)

@@ -52,7 +52,7 @@ impl<'a> Driver<'a> {
     }
 
     pub fn leave(self) -> Result<()> {
-        self.machines.leave();
+        self.machines.leave()?;
         self.observer.map_or(Ok(()), |observer| observer.remove(&notes_file(&self.share)))
     }
 

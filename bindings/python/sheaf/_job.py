@@ -10,6 +10,7 @@ exception is passed on as it is. Only the native count of calls tells the two ca
 import os
 import uuid
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Protocol, Self, TypeAlias, TypeVar
 
@@ -141,7 +142,11 @@ class Job:
         snapshot: bool = True,
         attrs: Attrs | None = None,
     ) -> Saving:
-        """Begins to save. Without a snapshot, the arrays must not change until it has ended."""
+        """Begins to save. Without a snapshot, the arrays must not change until it has ended.
+
+        This raises the failure of the last save in the background, if nobody has waited for that.
+        The new save has begun all the same, and `saving` gives it.
+        """
         before, _ = self._job.progress
         try:
             blocks, metadata = describe(arrays), describe_metadata(arrays, attrs)
@@ -149,11 +154,18 @@ class Job:
         except BaseException as error:
             if self._job.progress[0] != before:
                 raise
-            refused = Saving(self._job.begin_refusal(*_refusal(error)))
-            # Ctrl-C, or an exit, must not wait for `wait`.
-            if not isinstance(error, Exception):
-                raise
-            return refused
+            if isinstance(error, Exception):
+                return Saving(self._job.begin_refusal(*_refusal(error)))
+            # Ctrl-C, or an exit, must not wait for `wait`, and comes out as itself.
+            with suppress(Error):
+                self._job.begin_refusal(*_refusal(error))
+            raise
+
+    @property
+    def saving(self) -> Saving | None:
+        """The save in the background that began last."""
+        last = self._job.saving()
+        return last and Saving(last)
 
     def find(self, file: str, checkpoint: int | None = None) -> Checkpoint:
         """A checkpoint, or the newest, and what it holds."""
@@ -197,14 +209,22 @@ class Job:
         self._together(lambda: self._job.read(checkpoint._pinned, pieces, as_bytes(buffer)))
 
     def leave(self) -> None:
-        """Leaves the job, once any save in the background has ended."""
+        """Leaves the job, once any save in the background has ended.
+
+        This raises that save's failure, if nobody has waited for it.
+        """
         self._job.leave()
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.leave()
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
+        try:
+            self.leave()
+        except Error:
+            # An exception that is on its way out says more, unless it is an exit that claims success.
+            if error is None or (isinstance(error, SystemExit) and not error.code):
+                raise
 
     def _with_found(self, file: str, checkpoint: int | None, call: Callable[[Checkpoint], T]) -> T:
         """Finds a checkpoint for a call. If the newest expires before that, finds it again."""

@@ -127,7 +127,7 @@ struct Saving(sheaf::Saving);
 #[pymethods]
 impl Saving {
     fn test(&self) -> bool {
-        self.0.test().is_some()
+        self.0.has_ended()
     }
 
     fn wait(&self, py: Python<'_>) -> PyResult<u64> {
@@ -310,7 +310,7 @@ impl Job {
             let is_replaced = saving.is_ok() && !snapshot;
             Ok((saving, if is_replaced { std::mem::replace(lent, arrays) } else { arrays }))
         })?;
-        saving.map(Saving)
+        saving?.map(Saving).map_err(raise)
     }
 
     fn pin(&self, py: Python<'_>, file: &str, checkpoint: Option<u64>) -> PyResult<Pinned> {
@@ -373,20 +373,22 @@ impl Job {
         why: String,
         is_out_of_memory: bool,
     ) -> PyResult<Saving> {
-        self.call(py, |joined| {
-            Ok(Saving(joined.job.begin_refusal_with(refusal(why, is_out_of_memory))))
-        })
+        let error = refusal(why, is_out_of_memory);
+        let begun = self.call(py, |joined| Ok(joined.job.begin_refusal_with(error)))?;
+        begun.map(Saving).map_err(raise)
     }
 
-    fn leave(&self, py: Python<'_>) {
+    fn saving(&self, py: Python<'_>) -> PyResult<Option<Saving>> {
+        self.with_joined(py, |joined| Ok(joined.job.saving().cloned().map(Saving)))
+    }
+
+    fn leave(&self, py: Python<'_>) -> PyResult<()> {
         if self.is_in_forked_child() {
-            return;
+            return Ok(());
         }
-        let leave = |JoinedJob { job, lent }| {
-            job.leave();
-            lent
-        };
-        py.detach(|| self.joined.lock().take().map(leave));
+        let leave = |JoinedJob { job, lent }| (job.leave(), lent);
+        let left = py.detach(|| self.joined.lock().take().map(leave));
+        left.map_or(Ok(()), |(last_save, _released)| last_save.map_err(raise))
     }
 }
 

@@ -122,7 +122,7 @@ impl Deal {
         let outcomes = share.in_threads(|settings: Settings| {
             let mut job = Job::join_with(&settings)?;
             let outcome = part(&mut job, &self.pieces(settings.rank));
-            job.leave();
+            job.leave()?;
             outcome
         });
         outcomes.into_iter().collect()

@@ -89,7 +89,7 @@ impl Args {
         };
         let check = image.check_of_version(input);
         let report = image.lend(|data| job.save_checked(arguments, &image.pieces, data, check));
-        job.leave();
+        job.leave()?;
         drop(spinner);
         let copied =
             Copied { file: &name, checkpoint, size: image.size, data_bytes: report?.bytes };

@@ -2,10 +2,13 @@
 //!
 //! A save in the background is the ordinary call, made by another thread, so it keeps the same
 //! promises. A job has one at a time: whatever it is asked to do next waits for that to end.
+//!
+//! No failure goes unheard. One that nobody has waited for is returned by the next begin, or by the leave.
 
 #![allow(unsafe_code)]
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 
@@ -35,17 +38,30 @@ pub enum Buffers {
 /// A save that has begun. Until it has ended with success, nothing may be assumed to be saved.
 #[derive(Debug, Clone, Default)]
 #[must_use = "only its outcome says whether the checkpoint was saved"]
-pub struct Saving(Arc<OnceLock<Outcome>>);
+pub struct Saving(Arc<Ending>);
+
+#[derive(Debug, Default)]
+struct Ending {
+    outcome: OnceLock<Outcome>,
+    /// Whether the application has been given the outcome.
+    is_heard: AtomicBool,
+}
 
 impl Saving {
+    /// Whether [`Self::wait`] would return at once. Another rank may not know yet.
+    pub fn has_ended(&self) -> bool {
+        self.0.outcome.get().is_some()
+    }
+
     /// Its outcome, if it has ended. This is not collective: another rank may not know yet.
     pub fn test(&self) -> Option<Outcome> {
-        self.0.get().cloned()
+        self.has_ended().then(|| self.wait())
     }
 
     /// Waits for its outcome, which is the same on all ranks.
     pub fn wait(&self) -> Outcome {
-        self.0.wait().clone()
+        self.0.is_heard.store(true, Relaxed);
+        self.0.outcome.wait().clone()
     }
 }
 
@@ -72,12 +88,12 @@ impl Background {
     ) -> Saving {
         self.finish();
         let saving = Saving::default();
-        let outcome = saving.0.clone();
+        let ending = saving.0.clone();
         let work = Arc::new(move || {
             let ended = catch_panic(&save);
             // The error is logged here because the application may never ask for the outcome.
             log_error(rank, &ended);
-            outcome.set(ended).ok();
+            ending.outcome.set(ended).ok();
         });
         let shared = work.clone();
         // A thread that gets its stack, and nothing more, aborts the process as it starts.
@@ -91,6 +107,18 @@ impl Background {
         // once.
         self.thread = spawned.inspect_err(|_| work()).ok();
         self.last.insert(saving).clone()
+    }
+
+    /// Waits for the last save, and gives its failure unless the application has had that.
+    pub fn unheard_failure(&mut self) -> Result<(), SheafError> {
+        self.finish();
+        let unheard = self.last.as_ref().filter(|last| !last.0.is_heard.load(Relaxed));
+        match unheard.map(Saving::wait) {
+            Some(Err(SheafError { status, message })) => Err(status.because(format!(
+                "an earlier save in the background failed, and nobody waited for it: {message}"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// Waits for the last save.
@@ -219,6 +247,25 @@ mod tests {
             });
             let _kept = next_step(background);
             assert!(has_ended.load(SeqCst));
+        }
+    }
+
+    #[test]
+    fn a_failure_is_given_once_and_only_if_nobody_has_had_it() {
+        let hearers: [(fn(&Saving), bool); 4] = [
+            (|_| (), false),
+            (|saving| _ = saving.has_ended(), false),
+            (|saving| _ = saving.test(), true),
+            (|saving| _ = saving.wait(), true),
+        ];
+        for (hear, is_heard) in hearers {
+            let mut background = Background::default();
+            let saving = background.begin(Rank(1), || Err(Status::NoSpace.because("full")));
+            background.finish();
+            hear(&saving);
+            let status = background.unheard_failure().err().map(|error| error.status);
+            assert_eq!(status, (!is_heard).then_some(Status::NoSpace));
+            assert_eq!(background.unheard_failure(), Ok(()));
         }
     }
 

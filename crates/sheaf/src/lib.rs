@@ -10,7 +10,7 @@
 //!
 //! job.write_all("climate", Checkpoint(1), size, &pieces, &state)?;
 //! job.read_all("climate", None, &pieces, &mut state)?;
-//! job.leave();
+//! job.leave()?;
 //! # Ok::<(), sheaf::SheafError>(())
 //! ```
 //!

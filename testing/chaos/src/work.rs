@@ -79,7 +79,7 @@ impl Args {
             recorder.note(Event::Library(RankFootprint::of_joining(&sizes).using(&cluster)))?;
             let mut worker = Worker { job, recorder: &recorder, buffers, sizes, pieces: 0 };
             worker.follow(Script::new(&self, size))?;
-            worker.job.leave();
+            worker.job.leave()?;
         }
         recorder.note(Event::Left)
     }

@@ -193,13 +193,12 @@ unsafe extern "C" fn sheaf_load(
 /// ranks instead. Either way the job keeps the outcome for `sheaf_wait`.
 unsafe fn begin(
     job: *mut Job,
-    begin: impl FnOnce(&mut Job) -> Result<Saving, SheafError>,
+    begin: impl FnOnce(&mut Job) -> Result<Result<Saving, SheafError>, SheafError>,
 ) -> c_int {
     let call = || {
         // SAFETY: the header's requirements are passed on.
         let job = unsafe { the_job(job) }?;
-        _ = begin(job).unwrap_or_else(|error| job.begin_refusal_with(error));
-        Ok(())
+        begin(job).unwrap_or_else(|error| job.begin_refusal_with(error)).map(drop)
     };
     // SAFETY: the header's requirements are passed on.
     unsafe { exclusive(job, call) }
@@ -280,14 +279,14 @@ unsafe extern "C" fn sheaf_begin_write(
 
 unsafe fn last_save<'a>(job: *mut Job) -> Result<&'a Saving, SheafError> {
     // SAFETY: the header's requirements are passed on.
-    let last = unsafe { the_job(job) }?.background.last.as_ref();
+    let last = unsafe { the_job(job) }?.saving();
     last.ok_or_else(|| Status::Invalid.because("no save has begun"))
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn sheaf_test(job: *mut Job) -> c_int {
     // SAFETY: the header's requirements are passed on.
-    unsafe { last_save(job) }.map_or(true, |saving| saving.test().is_some()).into()
+    unsafe { last_save(job) }.map_or(true, Saving::has_ended).into()
 }
 
 #[unsafe(no_mangle)]

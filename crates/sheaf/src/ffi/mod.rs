@@ -170,7 +170,7 @@ unsafe extern "C" fn sheaf_leave(job: *mut Job) -> c_int {
     let call = || {
         if !job.is_null() {
             // SAFETY: the header requires a job from `sheaf_join` that is not used again.
-            unsafe { Box::from_raw(job) }.leave();
+            unsafe { Box::from_raw(job) }.leave()?;
         }
         Ok(())
     };

@@ -11,7 +11,16 @@ use crate::{CallArguments, Member, Metadata, View};
 
 impl Job {
     /// Takes a snapshot of `views`, and begins to [`save`](Self::save) that.
-    pub fn begin_save(&mut self, file: &str, checkpoint: Checkpoint, views: &[View<'_>]) -> Saving {
+    ///
+    /// # Errors
+    /// Every begin returns the failure of the last save in the background, if nobody has waited for that.
+    /// The new save has begun all the same, and [`Self::saving`] gives it.
+    pub fn begin_save(
+        &mut self,
+        file: &str,
+        checkpoint: Checkpoint,
+        views: &[View<'_>],
+    ) -> Result<Saving, SheafError> {
         self.begin_save_with(file, checkpoint, views, &Metadata::default())
     }
 
@@ -22,7 +31,7 @@ impl Job {
         checkpoint: Checkpoint,
         views: &[View<'_>],
         metadata: &Metadata,
-    ) -> Saving {
+    ) -> Result<Saving, SheafError> {
         // SAFETY: a snapshot needs the views only until this returns.
         unsafe {
             self.begin_save_from(Buffers::Snapshot, file, checkpoint, views, metadata.clone())
@@ -40,7 +49,7 @@ impl Job {
         checkpoint: Checkpoint,
         views: &[View<'_>],
         metadata: Metadata,
-    ) -> Saving {
+    ) -> Result<Saving, SheafError> {
         let saver = self.array_saver.clone();
         let file = file.to_owned();
         let mut blocks = RankBlocks::new(views.iter().copied());
@@ -68,7 +77,7 @@ impl Job {
         file_size: u64,
         pieces: &[Piece],
         buffer: &[u8],
-    ) -> Saving {
+    ) -> Result<Saving, SheafError> {
         let (file, mut regions) = (file.to_owned(), [Region::of(pieces), Region::of(buffer)]);
         // SAFETY: both are borrowed.
         if let Err(error) = unsafe { self.background.prepare(&mut regions, buffers) } {
@@ -91,19 +100,19 @@ impl Job {
     }
 
     /// Begins to [`refuse`](Self::refuse), for a rank that cannot begin its part of a save.
-    pub fn begin_refusal(&mut self, why: String) -> Saving {
+    pub fn begin_refusal(&mut self, why: String) -> Result<Saving, SheafError> {
         self.begin_refusal_with(Status::Invalid.because(why))
     }
 
     /// Begins to [`refuse_with`](Self::refuse_with).
-    pub fn begin_refusal_with(&mut self, error: SheafError) -> Saving {
+    pub fn begin_refusal_with(&mut self, error: SheafError) -> Result<Saving, SheafError> {
         self.begin(async move |member| member.refuse(error.clone()).await)
     }
 
     fn begin(
         &mut self,
         call: impl AsyncFn(&mut Member) -> Outcome + Send + Sync + 'static,
-    ) -> Saving {
+    ) -> Result<Saving, SheafError> {
         let member = self.member.clone();
         let runtime = self.runtime.clone();
         let spare = self.spare.clone();
@@ -111,6 +120,14 @@ impl Job {
             member.lock().is_in_background = true;
             spare.free_during(|| block_on(&runtime, call(&mut member.lock())))
         };
-        self.background.begin(self.rank(), save)
+        // The new save must begin in any case, since other ranks may have waited for the last.
+        let earlier = self.background.unheard_failure();
+        let saving = self.background.begin(self.rank(), save);
+        earlier.map(|()| saving)
+    }
+
+    /// The save in the background that began last.
+    pub fn saving(&self) -> Option<&Saving> {
+        self.background.last.as_ref()
     }
 }

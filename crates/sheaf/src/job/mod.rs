@@ -221,12 +221,16 @@ impl Job {
 
     /// Leaves the job, once any save in the background has ended. A node's leader waits a few
     /// seconds at most for the ranks that depend on it.
-    pub fn leave(mut self) {
-        self.background.finish();
+    ///
+    /// # Errors
+    /// The failure of the last save in the background, if nobody has waited for that.
+    pub fn leave(mut self) -> Result<(), SheafError> {
+        let last_save = self.background.unheard_failure();
         drop(self.spare);
         if let Some(member) = Arc::into_inner(self.member) {
             block_on(&self.runtime, member.into_inner().leave());
         }
+        last_save
     }
 }
 
