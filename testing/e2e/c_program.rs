@@ -66,6 +66,17 @@ pub fn a_program_without_a_launcher_is_a_job_of_one_rank() {
 }
 
 #[test]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build has traps")]
+pub fn a_panic_gives_the_program_an_error() {
+    let rig = rig_with("examples/checkpoint.c");
+    let mut alone = Command::new(rig.dir().join("program"));
+    alone.envs(rig.location().to_variables()).env("SHEAF_TEST_PANIC_IN", "sheaf_write_all");
+    let ended = alone.output().unwrap();
+    assert_eq!(ended.status.code(), Some(sheaf::Status::PeerLost as i32), "{ended:?}");
+    mentions(&String::from_utf8_lossy(&ended.stderr), &["an internal error in sheaf_write_all"]);
+}
+
+#[test]
 pub fn the_interface_works_as_documented() {
     let rig = rig_with("testing/e2e/interface.c");
     assert_eq!(succeeds(&mut rig.sheaf("run -n 6 --nodes 3 -- ./program")), "");

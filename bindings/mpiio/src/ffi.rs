@@ -1,15 +1,15 @@
 //! What the shim calls. `shim/core.h` declares it.
 //!
 //! Each function gives a [`Class`], or zero. A bad argument to a collective call is carried into
-//! it, so that it fails on all ranks. No panic leaves this file.
+//! it, so that it fails on all ranks.
 
 #![allow(unsafe_code)]
 
 use std::ffi::{CStr, c_char, c_int};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use parking_lot::{Mutex, MutexGuard};
 use sheaf::drafts::FileName;
+use sheaf_export::c_function;
 use sheaf_file::{Closing, Comm, SharedState};
 
 use crate::agreement;
@@ -20,6 +20,7 @@ use crate::file::{File, Mode, Transfer};
 use crate::handle::{self, StartAt, Whence};
 use crate::mpi::{Datatype, MpiComm, note_reason};
 use crate::regrets::{self, Regret};
+use crate::unwind::has_panicked;
 use crate::user_buffer::BufferArguments;
 use crate::view::ViewArguments;
 
@@ -33,6 +34,14 @@ struct Handle {
 impl Handle {
     fn lock(&self) -> MutexGuard<'_, handle::Handle> {
         self.handle.lock()
+    }
+
+    fn close(self, how: Closing) -> Result<bool> {
+        if has_panicked() {
+            let why = sheaf::Status::Unavailable.because("Sheaf has had an internal error");
+            self.state.lock().note_loss(Err(why)).ok();
+        }
+        self.handle.into_inner().close(how)
     }
 }
 
@@ -57,8 +66,7 @@ impl TransferArguments<'_> {
 }
 
 pub fn guarded(body: impl FnOnce() -> Result<()>) -> c_int {
-    let result = catch_unwind(AssertUnwindSafe(body)).unwrap_or(Err(Class::INTERNAL.quietly()));
-    let Err(error) = result else { return 0 };
+    let Err(error) = body() else { return 0 };
     error.print();
     note_reason(&error);
     error.class.0.into()
@@ -74,7 +82,7 @@ unsafe fn file_name(path: *const c_char) -> Result<FileName> {
     FileName::new(text).map_err(|error| Class::BAD_FILE.because(error.message))
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn core_open(
     comm: MpiComm,
     name: *const c_char,
@@ -92,7 +100,7 @@ unsafe extern "C" fn core_open(
     })
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_close(
     file: Box<Handle>,
     leaves_commit_to_another: bool,
@@ -100,10 +108,10 @@ extern "C" fn core_close(
 ) -> c_int {
     let how = if leaves_commit_to_another { Closing::HandOver } else { Closing::Commit };
     *has_committed = false;
-    guarded(|| file.handle.into_inner().close(how).map(|found| *has_committed = found))
+    guarded(|| file.close(how).map(|found| *has_committed = found))
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_close_in_doubt(file: Box<Handle>, has_committed: &mut bool) -> c_int {
     let (comm, name, job) = {
         let file = &file.lock().file;
@@ -120,12 +128,12 @@ extern "C" fn core_close_in_doubt(file: Box<Handle>, has_committed: &mut bool) -
     outcome
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_close_unfinished(file: Box<Handle>) -> c_int {
-    guarded(|| file.handle.into_inner().close(Closing::Unfinished).map(drop))
+    guarded(|| file.close(Closing::Unfinished).map(drop))
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_abandon(file: &Handle) {
     guarded(|| {
         let why = sheaf::Status::Unavailable.because("the program has left its save unfinished");
@@ -134,17 +142,17 @@ extern "C" fn core_abandon(file: &Handle) {
     });
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_abort(file: Box<Handle>) -> c_int {
     core_abandon(&file);
     guarded(|| {
         // A close that fails leaves nothing behind, which is what was asked for.
-        file.handle.into_inner().close(Closing::Commit).ok();
+        file.close(Closing::Commit).ok();
         Ok(())
     })
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_announce_end(file: &Handle) {
     guarded(|| {
         let mut handle = file.lock();
@@ -154,7 +162,7 @@ extern "C" fn core_announce_end(file: &Handle) {
     });
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = false)]
 extern "C" fn core_must_wait_to_end(file: &Handle) -> bool {
     let mut must_wait = false;
     guarded(|| {
@@ -165,41 +173,39 @@ extern "C" fn core_must_wait_to_end(file: &Handle) -> bool {
     must_wait
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_finalize(file: Box<Handle>, has_committed: &mut bool) -> c_int {
     *has_committed = false;
-    guarded(|| {
-        file.handle.into_inner().close(Closing::IfSynced).map(|found| *has_committed = found)
-    })
+    guarded(|| file.close(Closing::IfSynced).map(|found| *has_committed = found))
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = 0)]
 extern "C" fn core_stack_size() -> usize {
     sheaf_net::os::prepare_for(1)
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_finish() {
-    catch_unwind(sheaf_file::finish).ok();
+    sheaf_file::finish();
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = 0)]
 extern "C" fn core_draft(file: &Handle) -> u64 {
     file.lock().file.open.closing_order()
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn core_delete(name: *const c_char, job: u64) -> c_int {
     // SAFETY: MPI requires a terminated string.
     guarded(|| Ok(sheaf_file::delete(&unsafe { file_name(name) }?, job)?))
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_note_under_name(job: u64) -> c_int {
     guarded(|| Ok(sheaf_file::note_under_name(job)?))
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn core_transfer(
     file: &Handle,
     call: &TransferArguments,
@@ -208,7 +214,7 @@ unsafe extern "C" fn core_transfer(
     guarded(|| file.lock().transfer(call.transfer, call.start(), call.buffer).map(|n| *moved = n))
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn core_start(
     file: &Handle,
     call: &TransferArguments,
@@ -220,23 +226,23 @@ unsafe extern "C" fn core_start(
     })
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_make_progress() {
-    catch_unwind(agreement::make_progress).ok();
+    agreement::make_progress();
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = true)]
 extern "C" fn core_has_ended(completion: &Completion) -> bool {
     completion.get().is_some()
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 #[allow(clippy::redundant_allocation, reason = "the shim holds the box")]
 extern "C" fn core_result(completion: Box<Completion>, moved: &mut u64) -> c_int {
     guarded(|| completion.wait().clone().map(|bytes| *moved = bytes))
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_set_view(
     file: &Handle,
     wanted: &ViewArguments,
@@ -245,75 +251,75 @@ extern "C" fn core_set_view(
     guarded(|| file.lock().set_view(wanted).map(|found| *displacement = found))
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_type_extent(file: &Handle, datatype: Datatype, extent: &mut i64) -> c_int {
     let representation = file.lock().view.representation;
     guarded(|| TypeLayout::of(datatype, representation).map(|element| *extent = element.extent))
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_set_atomic(file: &Handle, is_atomic: bool) -> c_int {
     guarded(|| file.lock().set_atomic(is_atomic))
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = false)]
 extern "C" fn core_is_atomic(file: &Handle) -> bool {
     file.lock().is_atomic
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_seek(file: &Handle, offset: i64, whence: Whence) -> c_int {
     guarded(|| file.lock().seek(offset, whence))
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_seek_shared(file: &Handle, offset: i64, whence: Whence) -> c_int {
     guarded(|| file.lock().seek_shared(offset, whence))
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_shared_position(file: &Handle, position: &mut i64) -> c_int {
     guarded(|| file.lock().shared_position().map(|found| *position = found))
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = -1)]
 extern "C" fn core_position(file: &Handle) -> i64 {
     file.lock().position
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_byte_offset(file: &Handle, offset: i64, byte: &mut i64) -> c_int {
     guarded(|| file.lock().view.byte_offset(offset).map(|found| *byte = found as i64))
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_size(file: &Handle, size: &mut i64) -> c_int {
     guarded(|| file.lock().size().map(|found| *size = found as i64))
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = false)]
 extern "C" fn core_has_lost_size(file: &Handle) -> bool {
     let size = file.lock().file.open.lock().size();
     size.is_err_and(|error| error.status == sheaf_core::Status::Corrupt)
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_resize(file: &Handle, size: i64, only_grows: bool) -> c_int {
     guarded(|| file.lock().together().resize(size, only_grows))
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_sync(file: &Handle) -> c_int {
     guarded(|| file.lock().together().sync())
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_discount_syncs(file: &Handle) {
     file.state.lock().discount_syncs();
 }
 
 /// Publishes pending writes at an `MPI_Barrier`. An error is kept for the next call on the file.
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_publish(file: &Handle, together: bool) -> c_int {
     guarded(|| {
         match together {
@@ -324,7 +330,7 @@ extern "C" fn core_publish(file: &Handle, together: bool) -> c_int {
     })
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_tell_absent_ranks(file: &Handle) {
     guarded(|| {
         file.state.lock().tell_absent_ranks();
@@ -332,7 +338,7 @@ extern "C" fn core_tell_absent_ranks(file: &Handle) {
     });
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_meet_outsiders(file: &Handle, ranks: u32) {
     guarded(|| {
         file.state.lock().meet_outsiders(ranks);
@@ -340,7 +346,7 @@ extern "C" fn core_meet_outsiders(file: &Handle, ranks: u32) {
     });
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = 0)]
 extern "C" fn core_capacity(file: &Handle, wanted: Option<&u64>) -> u64 {
     file.lock().file.open.lock().capacity(wanted.copied())
 }

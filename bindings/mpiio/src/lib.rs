@@ -29,5 +29,6 @@ mod regrets;
 mod routes;
 mod routing;
 mod settings;
+mod unwind;
 mod user_buffer;
 mod view;

@@ -7,6 +7,7 @@ use std::io::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use parking_lot::Mutex;
+use sheaf_export::c_function;
 
 pub enum Regret {
     Stored(sheaf_file::Regret),
@@ -19,12 +20,12 @@ pub fn remember(regret: Regret) {
     REGRETS.lock().push(regret);
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn keep_doubted_saves() {
     REGRETS.lock().clear();
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn take_doubted_saves_back() {
     let regrets = std::mem::take(&mut *REGRETS.lock());
     for regret in regrets {

@@ -12,6 +12,7 @@ use std::sync::LazyLock;
 
 use parking_lot::Mutex;
 use sheaf_core::open_file::Edit;
+use sheaf_export::c_function;
 use sheaf_file::Comm;
 use sheaf_paths::{Alarm, Ending, ErrorKind, MpiFile, Place, Request, Route, Span};
 
@@ -20,6 +21,7 @@ use crate::ffi::guarded;
 use crate::mpi::MpiComm;
 use crate::regrets::{self, Regret};
 use crate::routes::ROUTES;
+use crate::unwind::has_panicked;
 
 type Handle = Mutex<sheaf_paths::Handle>;
 
@@ -115,7 +117,7 @@ struct FoundRoute {
     name: [u8; sheaf_core::FileName::MAX_LENGTH + 8],
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn read_routes() {
     LazyLock::force(&ROUTES);
     sheaf_paths::name_launch_by(sheaf::drafts::name_of_launch);
@@ -123,7 +125,7 @@ extern "C" fn read_routes() {
     sheaf_file::start();
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = found.kind = RouteKind::Refused)]
 unsafe extern "C" fn find_route(path: *const c_char, found: &mut FoundRoute) {
     // SAFETY: the shim passes a terminated string.
     let path = unsafe { CStr::from_ptr(path) };
@@ -141,7 +143,7 @@ unsafe extern "C" fn find_route(path: *const c_char, found: &mut FoundRoute) {
     };
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn path_open(
     comm: MpiComm,
     path: *const c_char,
@@ -169,44 +171,44 @@ unsafe extern "C" fn path_open(
     })
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = 0)]
 extern "C" fn path_draft(handle: &Handle) -> u64 {
     handle.lock().draft()
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = -1)]
 extern "C" fn path_version_being_read(handle: &Handle) -> c_int {
     handle.lock().being_read.unwrap_or(-1)
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = false)]
 extern "C" fn path_is_left_to_mpi(handle: &Handle) -> bool {
     handle.lock().is_left_to_mpi()
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = true)]
 extern "C" fn path_awaits_rename(handle: &Handle) -> bool {
     handle.lock().awaits_rename()
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = true)]
 extern "C" fn path_has_changed(handle: &Handle) -> bool {
     handle.lock().has_changed()
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn path_take_over_changes(handle: &Handle) {
     handle.lock().take_over_changes();
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn path_identify(handle: &Handle, device: &mut u64, inode: &mut u64) {
     if let Some(found) = handle.lock().identify() {
         (*device, *inode) = found;
     }
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn path_before(handle: &Handle, comm: Option<&MpiComm>, edit: Option<&Edit>) -> c_int {
     guarded(|| {
         let mut handle = handle.lock();
@@ -218,12 +220,12 @@ extern "C" fn path_before(handle: &Handle, comm: Option<&MpiComm>, edit: Option<
     })
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn path_after(handle: &Handle, was_refused: bool, has_failed: bool) {
     handle.lock().after(was_refused, has_failed);
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn path_after_write(
     handle: &Handle,
     comm: Option<&MpiComm>,
@@ -235,50 +237,52 @@ extern "C" fn path_after_write(
     handle.lock().after_write(comm, span.copied(), was_refused, has_failed);
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn path_after_resize(handle: &Handle, comm: MpiComm, is_empty: bool) {
     handle.lock().after_resize(comm.into(), is_empty);
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = false)]
 extern "C" fn path_begin_close(handle: &Handle, comm: MpiComm, ending: Ending) -> bool {
     handle.lock().begin_close(comm.into(), ending)
 }
 
-#[unsafe(no_mangle)]
-extern "C" fn path_make_alarm(handle: &Handle) -> Box<Alarm> {
-    Box::new(handle.lock().alarm())
+#[c_function(on_panic = None)]
+extern "C" fn path_make_alarm(handle: &Handle) -> Option<Box<Alarm>> {
+    Some(Box::new(handle.lock().alarm()))
 }
 
-#[unsafe(no_mangle)]
-extern "C" fn path_raise_alarm(alarm: &Alarm) {
-    alarm.raise();
+#[c_function]
+extern "C" fn path_raise_alarm(alarm: Option<&Alarm>) {
+    alarm.into_iter().for_each(Alarm::raise);
 }
 
-#[unsafe(no_mangle)]
-extern "C" fn path_free_alarm(_alarm: Option<Box<Alarm>>) {}
+#[c_function]
+extern "C" fn path_free_alarm(alarm: Option<Box<Alarm>>) {
+    drop(alarm);
+}
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn path_keep_descriptor(handle: &Handle) {
     handle.lock().keep_descriptor();
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = 0)]
 extern "C" fn path_reader(handle: &Handle) -> c_int {
     handle.lock().reader().map_or(0, AsRawFd::as_raw_fd)
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn path_sync(handle: &Handle) -> c_int {
     guarded(|| handle.lock().sync().map_err(translate))
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn path_after_sync(handle: &Handle, comm: MpiComm) -> c_int {
     guarded(|| handle.lock().after_sync(comm.into()).map_err(translate))
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn path_sync_beside(handle: &Handle, synced: &Handle) {
     let is_by_whole_job = synced.lock().is_whole_job();
     // Another thread may be in a collective call on it, which waits for a rank that waits for this one.
@@ -287,17 +291,17 @@ extern "C" fn path_sync_beside(handle: &Handle, synced: &Handle) {
     }
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn path_discount_syncs(handle: &Handle) {
     handle.lock().discount_syncs();
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn path_doubt_close(handle: &Handle) {
     handle.lock().doubt_close();
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn path_end(
     handle: Box<Handle>,
     comm: MpiComm,
@@ -306,7 +310,8 @@ extern "C" fn path_end(
     has_written_in_place: &mut bool,
 ) -> c_int {
     guarded(|| {
-        let handle = handle.into_inner();
+        let mut handle = handle.into_inner();
+        handle.after(false, has_panicked());
         let ended = handle.end(comm.into(), ending).map_err(translate)?;
         ended.notices.into_iter().for_each(say_once);
         ended.regret.map(Regret::Ordinary).into_iter().for_each(regrets::remember);
@@ -316,27 +321,27 @@ extern "C" fn path_end(
     })
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn path_name_readers(job: u64) {
     sheaf_paths::name_readers(job);
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = false)]
 extern "C" fn path_free_room(writing: BorrowedFd, is_rank: bool) -> bool {
     sheaf_paths::free_room_for_write(writing, is_rank)
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn path_finalize(job: MpiComm) {
     sheaf_paths::finalize(job.into());
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn path_exit_with_success() {
     sheaf_paths::exit_with_success();
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn path_delete(path: *const c_char, job: u64, had_draft: &mut bool) -> c_int {
     guarded(|| {
         // SAFETY: MPI requires a terminated string.
@@ -347,13 +352,13 @@ unsafe extern "C" fn path_delete(path: *const c_char, job: u64, had_draft: &mut 
     })
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = true)]
 unsafe extern "C" fn path_is_open(path: *const c_char, job: extern "C" fn() -> u64) -> bool {
     // SAFETY: the shim passes a terminated string.
     unsafe { place_of(path) }.is_ok_and(|place| sheaf_paths::is_open_in(&place, || job()))
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = false)]
 unsafe extern "C" fn path_of_draft(path: *const c_char, job: u64, draft: &mut [u8; 4096]) -> bool {
     // SAFETY: the shim passes a terminated string.
     let Ok(place) = (unsafe { place_of(path) }) else { return false };
@@ -369,7 +374,7 @@ unsafe extern "C" fn path_of_draft(path: *const c_char, job: u64, draft: &mut [u
     found.inspect(|found| copy_out(found.as_os_str().as_bytes(), draft)).is_some()
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = 0)]
 unsafe extern "C" fn path_driver_length(path: *const c_char) -> usize {
     // SAFETY: the shim passes a terminated string.
     let (driver, _) = Place::split_driver(unsafe { CStr::from_ptr(path) }.to_bytes());

@@ -3,12 +3,13 @@
 #![allow(unsafe_code)]
 
 use sheaf_core::timeouts;
+use sheaf_export::c_function;
 use sheaf_net::os::variables::{self, environment};
 use tracing::level_filters::LevelFilter;
 
 use crate::routes::ROUTES;
 
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn warn_of_ignored_settings() {
     sheaf::log_to_stderr();
     variables::warn_of_ignored();
@@ -25,18 +26,18 @@ extern "C" fn warn_of_ignored_settings() {
     }
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = timeouts::DEFAULT_LATENESS.as_secs_f64())]
 extern "C" fn lateness_seconds() -> f64 {
     let lateness = variables::time(&environment, "SHEAF_LATENESS").ok().flatten();
     lateness.unwrap_or(timeouts::DEFAULT_LATENESS).as_secs_f64()
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = false)]
 extern "C" fn is_on_every_rank() -> bool {
     variables::switch(&environment, "SHEAF_EVERY_RANK") == Ok(Some(true))
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = false)]
 extern "C" fn is_summary_silenced() -> bool {
     variables::log_filter().level.is_some_and(|level| level <= LevelFilter::WARN)
 }

@@ -30,6 +30,7 @@ mod exiting;
 mod ffi;
 mod fills;
 mod job;
+mod last_error;
 mod launcher;
 mod leader;
 mod leader_names;
@@ -63,4 +64,6 @@ pub use sheaf_core::plan::Domains;
 pub use sheaf_core::{Checkpoint, Outcome, Piece, Rank, Report, SheafError, Status};
 pub use sheaf_net::Interface;
 pub use sheaf_net::os::Location;
+#[doc(hidden)]
+pub use unwind::run_c_function;
 pub use view::{ArrayElement, View, ViewMut};

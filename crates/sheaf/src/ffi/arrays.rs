@@ -8,6 +8,7 @@ use std::ops::Range;
 use sheaf_core::arrays::{Block, MAX_AXES, Order};
 use sheaf_core::table::MAX_BUFFER;
 use sheaf_core::{Checkpoint, Piece, SheafError, Status};
+use sheaf_export::c_function;
 use sheaf_net::{find_freed, is_on_stack, is_readable, is_static_or_on_stack};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -117,7 +118,7 @@ fn buffers(mode: c_int) -> Result<Buffers, SheafError> {
         .ok_or_else(|| invalid(format!("its mode {mode} is neither SHEAF_LEND nor SHEAF_SNAPSHOT")))
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_save(
     job: *mut Job,
     file: *const c_char,
@@ -129,7 +130,7 @@ unsafe extern "C" fn sheaf_save(
     unsafe { sheaf_save_with(job, file, checkpoint, arrays, count, std::ptr::null()) }
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_save_with(
     job: *mut Job,
     file: *const c_char,
@@ -157,7 +158,7 @@ unsafe extern "C" fn sheaf_save_with(
     unsafe { exclusive(job, call) }
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_load(
     job: *mut Job,
     file: *const c_char,
@@ -205,7 +206,7 @@ unsafe fn begin(
     unsafe { exclusive(job, call) }
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_begin_save(
     job: *mut Job,
     file: *const c_char,
@@ -218,7 +219,7 @@ unsafe extern "C" fn sheaf_begin_save(
     unsafe { sheaf_begin_save_with(job, file, checkpoint, arrays, count, std::ptr::null(), mode) }
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_begin_save_with(
     job: *mut Job,
     file: *const c_char,
@@ -240,7 +241,7 @@ unsafe extern "C" fn sheaf_begin_save_with(
     }
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_begin_write(
     job: *mut Job,
     file: *const c_char,
@@ -284,19 +285,19 @@ unsafe fn last_save<'a>(job: *mut Job) -> Result<&'a Saving, SheafError> {
     last.ok_or_else(|| Status::Invalid.because("no save has begun"))
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = 0)]
 unsafe extern "C" fn sheaf_test(job: *mut Job) -> c_int {
     // SAFETY: the header's requirements are passed on.
     unsafe { last_save(job) }.map_or(true, |saving| saving.test().is_some()).into()
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_wait(job: *mut Job) -> c_int {
     // SAFETY: the header's requirements are passed on.
     guarded(|| unsafe { last_save(job) }?.wait().map(drop))
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = 1)]
 extern "C" fn sheaf_memory_mark(array: Option<&CArray>) -> u64 {
     let Some(array) = array else { return 0 };
     let bytes = array.on_heap().len();
@@ -310,12 +311,12 @@ extern "C" fn sheaf_memory_mark(array: Option<&CArray>) -> u64 {
     xxh3_64(unsafe { std::slice::from_raw_parts(array.data.cast(), bytes) }).max(1)
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = 0)]
 extern "C" fn sheaf_is_on_stack(address: *const c_void) -> c_int {
     is_on_stack(address.addr()).into()
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = 0)]
 unsafe extern "C" fn sheaf_find_freed(arrays: *const CArray, count: usize) -> usize {
     // SAFETY: the header requires `count` arrays, if anything.
     let arrays = unsafe { list(arrays, count, "arrays") }.unwrap_or_default();

@@ -1,23 +1,15 @@
 //! Converting arguments from C, and errors to C.
 
-use std::cell::RefCell;
-use std::ffi::{CStr, CString, c_char, c_int};
-use std::mem::ManuallyDrop;
+use std::ffi::{CStr, c_char, c_int};
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use sheaf_core::arrays::Element;
 use sheaf_core::{SheafError, Status};
+use sheaf_export::c_function;
 
-use crate::Job;
 use crate::exiting::on_a_live_thread;
 use crate::unwind::catch_panic;
-
-thread_local! {
-    /// It has no destructor, so that exit handlers can use it. A thread whose last call failed
-    /// therefore leaks that one message.
-    static LAST_ERROR: RefCell<ManuallyDrop<Option<CString>>> =
-        const { RefCell::new(ManuallyDrop::new(None)) };
-}
+use crate::{Job, last_error};
 
 /// The body of a call, with the caller's pointers in it.
 struct Body<F>(F);
@@ -34,10 +26,7 @@ impl<F: FnOnce() -> Result<(), SheafError>> Body<F> {
 /// Runs `body`, keeps its message for `sheaf_last_error`, and gives its status.
 pub fn guarded(body: impl FnOnce() -> Result<(), SheafError>) -> c_int {
     let body = Body(body);
-    let result = catch_panic(|| on_a_live_thread(move || body.run()));
-    let message = result.as_ref().err().map(|error| error.message.replace('\0', ""));
-    LAST_ERROR.with_borrow_mut(|last| **last = message.and_then(|text| CString::new(text).ok()));
-    result.map_or_else(|error| error.status as c_int, |()| 0)
+    last_error::keep(catch_panic(|| on_a_live_thread(move || body.run())))
 }
 
 /// As [`guarded`], for a call that needs the `job` to itself.
@@ -85,7 +74,7 @@ pub fn element(number: c_int) -> Option<Element> {
     (1..).zip(Element::ALL).find_map(|(known, element)| (known == number).then_some(element))
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = c"an internal error in Sheaf".as_ptr())]
 extern "C" fn sheaf_last_error() -> *const c_char {
-    LAST_ERROR.with_borrow(|last| Option::as_deref(last).unwrap_or(c"").as_ptr())
+    last_error::message()
 }

@@ -6,6 +6,7 @@ use std::ffi::{c_char, c_int, c_void};
 
 use sheaf_core::SheafError;
 use sheaf_core::arrays::{ArrayMetadata, Element, MAX_AXES, Metadata, Value};
+use sheaf_export::c_function;
 
 use super::convert::{element, guarded, list, text, the_job};
 use crate::Job;
@@ -132,7 +133,7 @@ fn terminated(text: &str) -> Vec<u8> {
     [text.as_bytes(), b"\0"].concat()
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_get_attribute(
     job: *mut Job,
     array: *const c_char,
@@ -166,7 +167,7 @@ unsafe extern "C" fn sheaf_get_attribute(
     })
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_get_dimension(
     job: *mut Job,
     array: *const c_char,

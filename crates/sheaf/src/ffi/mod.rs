@@ -14,6 +14,7 @@ use std::hint::black_box;
 
 use sheaf_core::memory::try_vec;
 use sheaf_core::{Checkpoint, Outcome, Piece, Rank, SheafError, Status};
+use sheaf_export::c_function;
 
 use self::convert::{exclusive, guarded, list, text, the_job};
 use crate::log::{log_error, log_to_stderr};
@@ -85,13 +86,13 @@ unsafe fn join(
     })
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_join(job: *mut *mut Job) -> c_int {
     // SAFETY: the header's requirements are passed on.
     unsafe { join(job, Settings::from_env) }
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_join_as(
     name: *const c_char,
     rank: c_int,
@@ -111,7 +112,7 @@ unsafe extern "C" fn sheaf_join_as(
     unsafe { join(job, settings) }
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_write_all(
     job: *mut Job,
     file: *const c_char,
@@ -137,7 +138,7 @@ unsafe extern "C" fn sheaf_write_all(
     unsafe { exclusive(job, call) }
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_read_all(
     job: *mut Job,
     file: *const c_char,
@@ -165,7 +166,7 @@ unsafe extern "C" fn sheaf_read_all(
     unsafe { exclusive(job, call) }
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_leave(job: *mut Job) -> c_int {
     let call = || {
         if !job.is_null() {
@@ -178,19 +179,19 @@ unsafe extern "C" fn sheaf_leave(job: *mut Job) -> c_int {
     unsafe { exclusive(job, call) }
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = -1)]
 unsafe extern "C" fn sheaf_rank(job: *const Job) -> c_int {
     // SAFETY: the header requires a job from `sheaf_join`, if anything.
     unsafe { job.as_ref() }.map_or(-1, |job| job.rank().0 as c_int)
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = -1)]
 unsafe extern "C" fn sheaf_size(job: *const Job) -> c_int {
     // SAFETY: the header requires a job from `sheaf_join`, if anything.
     unsafe { job.as_ref() }.map_or(-1, |job| job.size() as c_int)
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = c"unknown status".as_ptr())]
 extern "C" fn sheaf_strerror(status: c_int) -> *const c_char {
     let known = usize::try_from(status).ok().and_then(|status| DESCRIPTIONS.get(status));
     known.unwrap_or(&c"unknown status").as_ptr()
