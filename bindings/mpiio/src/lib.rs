@@ -28,5 +28,6 @@ mod mpi;
 mod routes;
 mod routing;
 mod settings;
+mod unwind;
 mod user_buffer;
 mod view;
