@@ -154,7 +154,7 @@ fn a_job_carries_on_after_other_clients_have_saved_many_checkpoints() {
         (2..60).for_each(|number| save(&mut busy[number as usize % 3], number));
         assert!(!rig.store().join("f.sheaf/1").exists());
         save(&mut idle, 60);
-        busy.into_iter().chain([idle]).for_each(Job::leave);
+        busy.into_iter().chain([idle]).for_each(|job| job.leave().unwrap());
         rig.expect("f", &image);
     }
 }

@@ -17,7 +17,7 @@ use crate::rollback::{back_up_catalog, restore, with_role};
 fn start(share: &NodeRanks, rank: u32, silence: Duration) -> JoinHandle<Result<(), SheafError>> {
     let lateness = Duration::from_secs(60);
     let settings = Settings { silence, lateness, ..share.settings(Rank(rank)) };
-    thread::spawn(move || Job::join_with(&settings).map(Job::leave))
+    thread::spawn(move || Job::join_with(&settings).and_then(Job::leave))
 }
 
 /// Starts rank 0, and waits until the others could find it.
