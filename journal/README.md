@@ -98,6 +98,7 @@ Older entries use words that the code has since dropped:
 | [work-beside-checkpoints](work-beside-checkpoints.md) | A file's turn and saves lie in `FILE.sheaf/.work`, which ends the search for nested stores |
 | [undoubted-checkpoints](undoubted-checkpoints.md) | Only a checkpoint that is not in doubt counts towards `keep` |
 | [late-expiry](late-expiry.md) | A large checkpoint's expiry follows the outcome, and the nodes check what a save inherits |
+| [looking-first](looking-first.md) | A stored file shows at its path: flat by default, or a signpost, and a look that finds nothing asks the store |
 | [flat-rights](flat-rights.md) | A flat file takes its rights as it is replaced |
 | [private-messages](private-messages.md) | The message of a failed call is kept from other users |
 | [lustre](lustre.md) | A new file's sync makes names durable, and no error chooses the less safe way |

@@ -535,6 +535,17 @@ The model's `Crawl` still has at most two aggregators, where it had three before
 | `one_bad_block.c` | it spoilt every large write, where its first version spoilt six, so a read-back that only sampled would have passed. `rot_during_a_save_is_confirmed` now has both cases | stricter |
 | `known.rs`, again | the hang of `stuck-long-tasks` has moved from seed 0 to seed 6, and `crawling` 111 must hold | as strict |
 
+## With signposts and read-only flat files
+
+These have had no second reader yet.
+
+| test | change |
+| --- | --- |
+| `test_named_files.py`, `patterns_as_typed_protect_nothing` | a stored file's path has a signpost, where it had to be free. The second names `segments` |
+| `neighbour_in_a_list_parts_a_name_with_a_space` | it tells a stored file by its `FILE.sheaf`, since that is now at its path too |
+| `lists_with_spaces_or_semicolons` | it names `segments`, and asks whether the bytes are at the path |
+| `static_pnetcdf_cannot_restart` | it names `segments`, and has a case in `flat` too |
+
 ## With late aborts, error handlers and static Fortran variables
 
 The reader ran the scripts of aborts, handlers and the repeated write, and had the Fortran programs print why they were refused. The rest was only read.

@@ -36,6 +36,7 @@ static int after_init(int class) {
         is_rank = true;
         rank_process = getpid();
         read_routes();
+        check_early_looks();
         enter_job();
     }
     return class;

@@ -203,7 +203,11 @@ static int flags_for(const char *path, int flags) {
         bool is_query = flags == O_RDONLY && mode == MODE_OF_FORMAT_QUERY && path &&               \
                         is_pnetcdf(__builtin_return_address(0));                                   \
         if (is_query && open_for_format(with_prefix(path), &descriptor)) return descriptor;        \
-        return or_nothing(NEXT(function)(path, flags | flags_for(path, flags), mode), path, flags);       \
+        descriptor = NEXT(function)(path, flags | flags_for(path, flags), mode);                   \
+        bool only_reads = !(flags & (O_WRONLY | O_RDWR | O_CREAT | O_TRUNC));                      \
+        if (descriptor < 0 && only_reads && has_stand_in(&path, __builtin_return_address(0)))      \
+            return NEXT(function)(path, flags & ~O_NOFOLLOW);                                      \
+        return or_nothing(descriptor, path, flags);                                                \
     }
 
 OPEN(open)
@@ -239,15 +243,20 @@ int access(const char *path, int mode) {
     int result;
     bool is_answered = is_answered_by_sheaf(path, __builtin_return_address(0), &result);
     was_asked_by_access = true;
-    return is_answered ? result : NEXT(access)(path, mode);
+    if (is_answered) return result;
+    result = NEXT(access)(path, mode);
+    return result < 0 && has_stand_in(&path, __builtin_return_address(0)) ? NEXT(access)(path, mode) : result;
 }
 
 #define ASK(function, Status)                                                                      \
     int asked_##function(const char *path, Status *status) __asm__(#function);                     \
     int asked_##function(const char *path, Status *status) {                                       \
         int result;                                                                                \
-        if (!is_answered_by_sheaf(path, __builtin_return_address(0), &result))                     \
-            return NEXT(function)(path, status);                                                   \
+        if (!is_answered_by_sheaf(path, __builtin_return_address(0), &result)) {                   \
+            result = NEXT(function)(path, status);                                                 \
+            bool is_again = result < 0 && has_stand_in(&path, __builtin_return_address(0));        \
+            return is_again ? NEXT(function)(path, status) : result;                               \
+        }                                                                                          \
         *status = (Status){.st_mode = S_IFREG};                                                    \
         return result;                                                                             \
     }

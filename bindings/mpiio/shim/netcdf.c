@@ -57,7 +57,11 @@ static FILE *or_stored_file(FILE *found, const char *path) {
 #define OPEN_STREAM(function)                                                                      \
     FILE *asked_##function(const char *path, const char *mode) __asm__(#function);                 \
     FILE *asked_##function(const char *path, const char *mode) {                                   \
-        return or_stored_file(NEXT(function)(path, mode), path);                                   \
+        FILE *found = NEXT(function)(path, mode);                                                  \
+        bool only_reads = mode[0] == 'r' && !strchr(mode, '+');                                    \
+        if (!found && only_reads && has_stand_in(&path, __builtin_return_address(0)))              \
+            return NEXT(function)(path, mode);                                                     \
+        return or_stored_file(found, path);                                                        \
     }
 
 OPEN_STREAM(fopen)
@@ -77,7 +81,7 @@ static bool may_call_mpi(void) {
     return is_main || level >= MPI_THREAD_SERIALIZED;
 }
 
-/* The program's own questions are not answered, since it could do nothing else with that path. */
+/* The program's own questions about `sheaf:NAME` are not answered, since it could do nothing else with that path. */
 static bool is_python_appending(void) {
     extern int Py_IsInitialized(void) __attribute__((weak));
     return Py_IsInitialized && find_caller(__builtin_return_address(0), is_in_python_package) && may_call_mpi();
@@ -90,6 +94,7 @@ static bool is_python_appending(void) {
     int asked_##function parameters __asm__(#function);                                            \
     int asked_##function parameters {                                                              \
         if (NEXT(function) arguments == 0) return 0;                                               \
+        if (has_stand_in(&path, __builtin_return_address(0))) return NEXT(function) arguments;     \
         if (!exists_for(is_python_appending, path)) return -1;                                     \
         *status = (Status){.st_mode = S_IFREG};                                                    \
         return 0;                                                                                  \

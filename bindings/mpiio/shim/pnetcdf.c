@@ -269,7 +269,8 @@ bool open_for_format(const char *path, int *descriptor) {
     struct route route = route_of_query(path);
     char draft[4096];
     /* A flat file tells its own format. Should the open be the program's after all, it gets that too. */
-    if (route.kind == STORED && !sheaf_name(path) && NEXT(access)(path, F_OK) == 0) return false;
+    bool is_at_path = route.kind == STORED && !sheaf_name(path) && NEXT(access)(path, F_OK) == 0;
+    if (is_at_path && !is_signpost(path)) return false;
     if (route.kind == STORED) *descriptor = open_signature(path);
     else if (route.kind == ORDINARY && path_of_draft(path, job_name(MPI_COMM_SELF), draft))
         *descriptor = open(draft, O_RDONLY, 0);

@@ -97,6 +97,11 @@ void path_finalize(struct comm job);
 /* Says that this process has finalized MPI, and is exiting with 0. */
 void path_exit_with_success(void);
 int path_delete(const char *path, uint64_t job, bool *had_draft);
+int core_second_look(const char *path, char found[4096]);
+int core_note_early_look(const char *path);
+int core_check_early_looks(void);
+/* Whether `path` has only the text that says where a stored file is. */
+bool is_signpost(const char *path);
 /* Whether the job has a draft of the file. Its name is asked for only if some job has one. */
 bool path_is_open(const char *path, uint64_t job(void));
 /* Whether the job's bytes of the file are in a draft, and if so the path of that. */

@@ -516,6 +516,11 @@ bool defer_clobber_in_create(const char *path, enum clobber clobber);
 bool open_for_format(const char *path, int *descriptor);
 /* True also if the file cannot be read. */
 bool may_have_hdf5_signature(MPI_File handle);
+/* After a call on `path` has failed with errno: whether that is a stored file's. If so, the call is to be
+ * made again, on the path that this leaves there. */
+bool has_stand_in(const char **path, const void *caller);
+/* Aborts the job if the program has missed a stored file before MPI_Init. */
+void check_early_looks(void);
 /* Opens a stored file for reading, in place of one of PnetCDF's POSIX calls. */
 int open_to_look(const char *path, MPI_File *handle);
 /* Whether the path leads to a stored file that is known to exist. */

@@ -24,6 +24,7 @@ mod file;
 mod handle;
 mod hub;
 mod layout;
+mod looks;
 mod mpi;
 mod regrets;
 mod routes;

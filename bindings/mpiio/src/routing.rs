@@ -94,7 +94,7 @@ unsafe fn place_of(path: *const c_char) -> Result<Place> {
 }
 
 /// Copies `text` and a terminator, or as much as fits.
-fn copy_out(text: &[u8], into: &mut [u8]) {
+pub fn copy_out(text: &[u8], into: &mut [u8]) {
     let length = text.len().min(into.len() - 1);
     into[..length].copy_from_slice(&text[..length]);
     into[length] = 0;

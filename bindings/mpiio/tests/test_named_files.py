@@ -22,7 +22,8 @@ class OnServers(Named, Rig):
         self.assertEqual(self.write("rst_00:00"), ({"success"}, said))
         self.write("history")
         self.assertEqual(self.checkpoints(), {f"{self.dir}/rst_00:00": [1]})
-        self.assertEqual([it.name for it in self.dir.glob("[rh]*[0y]")], ["history"])
+        self.assertEqual((self.dir / "history").read_text(), "aaaa")
+        self.assertIn("has none of its data", (self.dir / "rst_00:00").read_text())
 
     def test_ranks_follow_the_first_if_the_setting_reaches_only_some(self):
         unset = '[ $PMI_RANK = 1 ] && unset SHEAF_FILES; exec "$@"'
@@ -51,6 +52,7 @@ class InSegments(Named, Rig):
     def test_an_open_is_refused_while_an_ordinary_file_is_at_the_path(self):
         self.write("store/rst_1")
         for name in ["rst_1", "rst_2"]:
+            (self.store / name).unlink(missing_ok=True)
             (self.store / name).write_text("serial")
             outcomes, said = self.write(f"store/{name}")
             self.assertEqual(outcomes, {"other"})

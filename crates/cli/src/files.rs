@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use serde::{Serialize, Serializer};
 use sheaf_coordinator::StoreClient;
 use sheaf_core::arrays::{Array, ArrayMetadata, Attributes, Contents};
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{Checkpoint, FileName, Report, SheafError, Status};
+use sheaf_fs::Signpost;
 use sheaf_local::CommandClient;
 use sheaf_local::options::LocationOption;
 
@@ -303,6 +304,10 @@ impl Remove {
         // A file that stays keeps its drafts, whose jobs may only be suspended.
         if removed.as_ref().err().is_none_or(|error| error.status == Status::NotCommitted) {
             runtime.block_on(store.free_dead_drafts(&self.file)).ok();
+            if let Some(signpost) = Signpost::of(&client.site, &self.file) {
+                let cannot = || format!("cannot remove {}", signpost.path().display());
+                signpost.take_down().with_context(cannot)?;
+            }
         }
         Ok(removed?)
     }

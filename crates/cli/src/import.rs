@@ -16,7 +16,7 @@ use nix::unistd::{Whence, lseek};
 use sheaf::{CallArguments, Piece};
 use sheaf_core::folder::Stamp;
 use sheaf_core::{Checkpoint, FileName};
-use sheaf_fs::stamp_of;
+use sheaf_fs::{Signpost, stamp_of};
 use sheaf_local::options::LocationOption;
 
 use crate::array_list;
@@ -125,6 +125,7 @@ struct Image {
 impl Image {
     fn open(path: &Path) -> Result<Self> {
         ensure!(path.metadata()?.is_file(), "it is not an ordinary file");
+        ensure!(!Signpost::is_any_at(path), "it only says where a stored file is, and has no data");
         let file = File::open(path)?;
         let (size, modified) = version_of(&file)?;
         let pieces = find_data(&file, size)?;

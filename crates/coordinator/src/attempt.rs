@@ -54,6 +54,8 @@ pub struct Attempt<'a> {
     pub inherits_from: BTreeSet<AttemptId>,
     /// Whether it only revises a draft on servers. The draft's close then reads back what it writes.
     pub only_revises: bool,
+    /// Whether the program has named its file by a path, which decides the format of a new one.
+    pub by_path: bool,
     /// The policy of its file, if that has one, once it has been opened.
     pub file_policy: Option<FilePolicy>,
     /// In a folder, the directory of the checkpoint that its tasks read.
@@ -109,6 +111,7 @@ impl<'a> Attempt<'a> {
             refused_commits: 0,
             inherits_from: BTreeSet::new(),
             only_revises: false,
+            by_path: false,
             file_policy: None,
             source: String::new(),
             begun_from: None,

@@ -37,7 +37,7 @@ pub enum Format {
     /// Any program can then read the newest checkpoint, with no export. It is off because a first
     /// save of Cirrus-9 made 180 MB/s against 1,576 on CephFS, and 2,398 against 2,851 on a local
     /// disk, and a partial save writes the whole file. Turn it on with `SHEAF_FORMAT=flat` if other
-    /// programs must open the file. See journal/folder-speed.md.
+    /// programs must open the file. It is the default under `SHEAF_FILES`. See journal/folder-speed.md.
     Flat,
 }
 
@@ -67,6 +67,8 @@ impl fmt::Display for Format {
 pub struct FolderOptions {
     /// The format of new files.
     pub format: Format,
+    /// Whether that is only the default, since `SHEAF_FORMAT` is not set.
+    pub is_format_unset: bool,
     /// How many checkpoints to keep, if the job says.
     pub keep: Option<NonZero<u32>>,
     /// The user's own `DIR/FILE` that is being imported, and so may be replaced while it has this stamp.
@@ -144,6 +146,11 @@ impl FilePolicy {
 }
 
 impl FolderOptions {
+    /// These options for a file that a program names by its path, and so may look for or read there.
+    pub fn for_named_path(self) -> Self {
+        Self { format: if self.is_format_unset { Format::Flat } else { self.format }, ..self }
+    }
+
     /// The policy under which a job saves to `file`, which has `remembered` one unless it is new.
     /// A job may raise `keep`. It cannot lower it, or a mistyped setting would drop checkpoints.
     pub fn policy_for(self, file: &FileName, remembered: Option<FilePolicy>) -> FilePolicy {

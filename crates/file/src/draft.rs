@@ -25,7 +25,7 @@ use crate::pending::{self, Pending, TakenWrites};
 use crate::read_ahead::{self, ReadAhead};
 use crate::session::session;
 use crate::stored::{PublishGoal, StoredBytes};
-use crate::{Result, overlay};
+use crate::{Result, looks, overlay};
 use sheaf_core::comm::Comm;
 
 /// A collective call in which some rank moves this much is a save or a load, by the aggregators.
@@ -93,6 +93,10 @@ impl OpenDraft {
         let read = options.writes.then(|| last_read::of_any(comm, name)).flatten();
         let mut owned = None;
         let ticket = comm.lead_with_bytes(|| {
+            if options.flags.by_path {
+                looks::check_signpost(session, name)?;
+                looks::show(session, name);
+            }
             let job = Session::job_draft(options.job, name, options.writes);
             let store = session.store();
             let (draft, ticket) =
@@ -617,7 +621,8 @@ impl OpenDraft {
         let session = self.stored.session;
         let mut job = self.job_draft();
         job.id = self.stored.revision().draft;
-        let flags = OpenFlags { create: true, is_hdf5, ..OpenFlags::default() };
+        let by_path = self.options.flags.by_path;
+        let flags = OpenFlags { create: true, by_path, is_hdf5, ..OpenFlags::default() };
         let (draft, ticket) =
             session.wait(session.store().draft_in(Some(job), &self.name, flags))?;
         // If this open's draft has ended or is outdated, another has just been begun. Committing
@@ -714,6 +719,9 @@ impl OpenDraft {
     fn commit(&self, mut draft: Draft, declared: u64) -> Result<()> {
         LAST_COMMITTER.set(draft.owner());
         let outcome = self.stored.session.wait(draft.commit_and_leave(declared));
+        if outcome.is_ok() && self.options.flags.by_path {
+            looks::show(self.stored.session, &self.name);
+        }
         self.after_leaving(draft);
         outcome
     }

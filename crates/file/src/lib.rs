@@ -29,6 +29,7 @@ mod file;
 mod holdings;
 mod incomplete;
 mod last_read;
+mod looks;
 mod mapped;
 mod memory;
 mod news;
@@ -45,6 +46,7 @@ mod team;
 mod watching;
 
 pub use sheaf_core::open_file::HandleId;
+pub use sheaf_fs::Signpost;
 
 pub use self::access::{Access, AccessRuns, Strides};
 pub use self::coherence::{answer_claims, answer_recall, lock_for_access, lock_for_resize, size};
@@ -52,6 +54,7 @@ pub use self::draft::OpenOptions;
 pub use self::file::OpenFile;
 pub use self::holdings::Peers;
 pub use self::incomplete::find_incomplete;
+pub use self::looks::second_look;
 pub use self::news::Counter;
 pub use self::other_opens::OtherOpens;
 pub use self::regret::Regret;

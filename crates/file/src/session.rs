@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use sheaf::drafts::{FileName, Session};
 use sheaf_net::os::variables::environment;
 
-use crate::{Result, last_read};
+use crate::{Result, last_read, looks};
 
 static SESSION: OnceLock<Session> = OnceLock::new();
 
@@ -49,11 +49,13 @@ pub fn delete(given: &FileName, job: u64) -> Result<()> {
 /// A job that has no name yet gives zero.
 pub fn delete_stored(name: &FileName, job: u64) -> Result<()> {
     let session = session()?;
-    if job == 0 {
+    let removed = if job == 0 {
         DELETED.lock().insert(name.clone());
-        return session.wait(session.store().remove(name));
-    }
-    session.wait(session.store().remove_in(Session::job_draft(job, name, true), name))
+        session.wait(session.store().remove(name))
+    } else {
+        session.wait(session.store().remove_in(Session::job_draft(job, name, true), name))
+    };
+    removed.inspect(|()| looks::take_down(session, name))
 }
 
 /// Tells the job's other processes what this one has read and deleted while the job had no name.

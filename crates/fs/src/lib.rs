@@ -11,6 +11,7 @@ mod file_system;
 mod folder;
 mod names;
 mod rights;
+mod signpost;
 mod site;
 mod sys;
 
@@ -32,4 +33,5 @@ pub use rights::privacy::pass_on_rights;
 pub use rights::private_dir::make_private_dir;
 pub use rights::unmapped::is_own_path;
 pub use rights::{LateRights, MissedRights, Rights, TakenRights};
+pub use signpost::Signpost;
 pub use site::{check_from, open_site};

@@ -6,6 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
 use sheaf_core::folder::{CHECKPOINTS_SUFFIX, flat_image, parse_object};
+use sheaf_fs::Signpost;
 use sheaf_net::os::variables::{self, environment};
 
 use crate::error::{ErrorKind, Result};
@@ -30,8 +31,8 @@ pub struct Routes {
     /// Of `SHEAF_FILES`, each as text and as a glob.
     ///
     /// Matching files go to the store: on CephFS, IOR took 0.21 to 0.40 of plain MPI's time. It is
-    /// off because such a file is no longer at its path, and E3SM-IO's F case took up to 4.13 times
-    /// as long. Set it for a program that cannot pass the prefix `sheaf:`. See
+    /// off because other programs can no longer write such a file, and E3SM-IO's F case took up to
+    /// 4.13 times as long. Set it for a program that cannot pass the prefix `sheaf:`. See
     /// journal/mpiio-against-romio.md.
     names: Vec<(String, Pattern)>,
     /// The items of `SHEAF_FILES` that have spaces, and are taken for one name.
@@ -149,7 +150,7 @@ impl Routes {
                 object.is_some_and(|object| object == flat_image(object.attempt))
             })
         };
-        path.is_file() && !(self.store.is_some() && has_flat_image())
+        path.is_file() && !Signpost::stands_at(path) && !(self.store.is_some() && has_flat_image())
     }
 
     /// A path is covered as it is written, with its directory's links resolved, or by its target.

@@ -14,12 +14,12 @@ CASES = [
 ]
 program, wrong = compiled(KIT / "mpi_steps.c", cc="mpicc.openmpi"), []
 for names, name, is_stored, warns in CASES:
-    folder = Folder()
+    folder = Folder(SHEAF_FORMAT="segments")
     file = folder.dir / name
     with Launch(folder, [program, file, "open", "write:2:0:1000", "close"], 2, SHEAF_FILES=names) as job:
         require(job.ends() and job.process.returncode == 0, f"the job failed: {job.err()[-300:]}")
         warnings = job.err().count("in SHEAF_FILES for one name with spaces")
-    found = folder.sheaf("export", name, folder.dir / "exported").returncode == 0, file.exists(), warnings
+    found = folder.sheaf("export", name, folder.dir / "exported").returncode == 0, 2 in file.read_bytes(), warnings
     if found != (is_stored, not is_stored, int(warns)):
         wrong.append(f"with {names!r}, {name} has (stored, at its path, warnings) = {found}")
 verdict(not wrong, "; ".join(wrong) or "each list was followed, or named")

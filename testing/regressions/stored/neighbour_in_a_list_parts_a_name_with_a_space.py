@@ -12,6 +12,6 @@ for names in ", ".join(ITEMS), ":".join(ITEMS):
         folder = Folder()
         with Launch(folder, [program, folder.dir / name, "open", "write:2:0:1000", "close"], 1, "mpich", SHEAF_FILES=names) as job:
             require(job.ends() and "close=0" in job.out(), f"the job failed: {job.err()[-300:]}")
-        if (folder.dir / name).exists() == is_stored:
-            wrong.append(f"with {names!r}, {name} is {'at' if is_stored else 'taken from'} its path")
+        if (folder.dir / f"{name}.sheaf").exists() != is_stored:
+            wrong.append(f"with {names!r}, {name} is {'not ' if is_stored else ''}stored")
 verdict(not wrong, "; ".join(wrong) or "only the file that matches is stored")

@@ -21,9 +21,9 @@ for paths in [f"{folder.dir}/", file, str(file).replace(":", "\\:"), "~/run", f"
 file.unlink()
 only_first = ["sh", "-c", '[ "$OMPI_COMM_WORLD_RANK" = 0 ] || unset SHEAF_FILES SHEAF_KEEP; exec "$@"', "sh"]
 for names in [NAME, "*.nc, wrfrst_*", "wrfrst_*\r"]:
-    with Launch(folder, [*only_first, program, *save[:2], "close a"], 2, SHEAF_FILES=names, SHEAF_KEEP=3) as job:
+    with Launch(folder, [*only_first, program, *save[:2], "close a"], 2, SHEAF_FILES=names, SHEAF_KEEP=3, SHEAF_FORMAT="segments") as job:
         require(job.ends(), "the job did not end")
-    if file.exists() or exported(folder, NAME) != "n*8":
+    if file.read_bytes() == b"n" * 8 or exported(folder, NAME) != "n*8":
         wrong.append(f"SHEAF_FILES={names!r}")
     file.unlink(missing_ok=True)
     folder.sheaf("rm", NAME)

@@ -28,6 +28,7 @@ pub struct Draft {
     draft: RunId,
     policy: Policy,
     file: FileName,
+    by_path: bool,
     last_epoch: Epoch,
     /// The attempts whose objects the draft had when this open began.
     inherits_from: BTreeSet<AttemptId>,
@@ -121,7 +122,9 @@ impl StoreClient {
         file: &FileName,
         flags: OpenFlags,
     ) -> Result<(Draft, DraftTicket), SheafError> {
-        let (mut attempt, holds) = self.begin_attempt(file, Purpose::Draft).await?;
+        let mut attempt = self.new_attempt();
+        attempt.by_path = flags.by_path;
+        let (mut attempt, holds) = self.open_attempt(attempt, file, Purpose::Draft).await?;
         attempt.last_read = last_read;
         let id = attempt.id;
         let client = self.clone();
@@ -144,6 +147,7 @@ impl StoreClient {
             draft: revision.draft,
             policy: attempt.policy,
             file: file.clone(),
+            by_path: flags.by_path,
             last_epoch: attempt.last_epoch,
             unconfirmed: None,
             inherits_from: revision.checkpoint.root.attempts.clone(),
@@ -179,6 +183,7 @@ impl Draft {
         self.client = self.client.up_to_date().await;
         let mut attempt = self.client.resume_attempt(self.id);
         attempt.policy = self.policy.clone();
+        attempt.by_path = self.by_path;
         attempt.last_epoch = self.last_epoch;
         attempt.report.bytes = declared;
         attempt.inherits_from = self.inherits_from.clone();

@@ -188,7 +188,16 @@ impl StoreClient {
         file: &FileName,
         purpose: Purpose,
     ) -> Result<(Attempt<'_>, Vec<KeptCheckpoint>), SheafError> {
-        let mut attempt = self.new_attempt();
+        self.open_attempt(self.new_attempt(), file, purpose).await
+    }
+
+    /// As [`Self::begin_attempt`], for a [new](Self::new_attempt) `attempt`.
+    async fn open_attempt<'a>(
+        &self,
+        mut attempt: Attempt<'a>,
+        file: &FileName,
+        purpose: Purpose,
+    ) -> Result<(Attempt<'a>, Vec<KeptCheckpoint>), SheafError> {
         let id = attempt.id;
         match self.context.backend.open_alone(&mut attempt, file, purpose).await {
             Ok(holds) => Ok((attempt, holds)),

@@ -75,11 +75,17 @@ impl Location {
 
     /// The folder at `path`, with the options that the variables give.
     pub fn folder(path: PathBuf, variable: Lookup) -> Result<Self, SheafError> {
-        let format = variables::word(variable, "SHEAF_FORMAT")?.unwrap_or_default();
+        let format = variables::word(variable, "SHEAF_FORMAT")?;
         let keep = variables::parsed(variable, "SHEAF_KEEP")?;
         let from = variables::path(variable, "SHEAF_FROM")?;
         let trusts_network = variables::trusts_network(variable)?;
-        let options = FolderOptions { format, keep, trusts_network, ..Default::default() };
+        let options = FolderOptions {
+            format: format.unwrap_or_default(),
+            is_format_unset: format.is_none(),
+            keep,
+            trusts_network,
+            ..Default::default()
+        };
         Ok(Self::Folder(path, options, from))
     }
 
@@ -112,11 +118,14 @@ impl Location {
                 ("SHEAF_FROM", "".into()),
                 ("SHEAF_KEEP", show(keep).into()),
             ],
-            Self::Folder(path, FolderOptions { format, keep, .. }, from) => vec![
+            Self::Folder(path, FolderOptions { format, is_format_unset, keep, .. }, from) => vec![
                 ("SHEAF_CLUSTER", "".into()),
                 ("SHEAF_STORE", path.into()),
                 ("SHEAF_FROM", from.clone().unwrap_or_default().into()),
-                ("SHEAF_FORMAT", format.to_string().into()),
+                (
+                    "SHEAF_FORMAT",
+                    if *is_format_unset { "".into() } else { format.to_string().into() },
+                ),
                 ("SHEAF_KEEP", show(keep).into()),
             ],
         }

@@ -53,6 +53,11 @@ impl Session {
         Self::from_env_in(Path::new(""))
     }
 
+    /// The folder or the cluster.
+    pub fn site(&self) -> &Site {
+        &self.site
+    }
+
     /// Whether this process has `SHEAF_COMPRESS=on`.
     pub fn always_compresses(&self) -> bool {
         self.settings.compression == crate::Compression::On

@@ -136,6 +136,7 @@ impl InFolder {
         {
             return Err(Purpose::not_above_the_newest(file, number, newest));
         }
+        let options = if attempt.by_path { options.for_named_path() } else { options };
         let policy = options.policy_for(file, remembered);
         if let (Format::Flat, Some(parent), Some(_)) = (policy.format, &parent, &base) {
             // What is staged for this save depends on the list of arrays that the base has left.
