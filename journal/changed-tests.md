@@ -550,6 +550,17 @@ These have had no second reader. All are in `regressions/stored`.
 | `end_of_a_program_commits_or_discards_…`, `unfinished_hdf5_file_stays_in_sight_…`, `static_pnetcdf_commits_without_a_pending_write` | their static programs keep their symbols | otherwise as strict |
 | `late_abort_replaces_the_last_save` | its stripped case has gone | otherwise as strict |
 
+## With signposts and read-only flat files
+
+These have had no second reader yet.
+
+| test | change |
+| --- | --- |
+| `test_named_files.py`, `patterns_as_typed_protect_nothing` | a stored file's path has a signpost, where it had to be free. The second names `segments` |
+| `neighbour_in_a_list_parts_a_name_with_a_space` | it tells a stored file by its `FILE.sheaf`, since that is now at its path too |
+| `lists_with_spaces_or_semicolons` | it names `segments`, and asks whether the bytes are at the path |
+| `static_pnetcdf_cannot_restart` | it names `segments`, and has a case in `flat` too |
+
 ## With late aborts, error handlers and static Fortran variables
 
 The reader ran the scripts of aborts, handlers and the repeated write, and had the Fortran programs print why they were refused. The rest was only read.
