@@ -550,6 +550,24 @@ These have had no second reader. All are in `regressions/stored`.
 | `end_of_a_program_commits_or_discards_…`, `unfinished_hdf5_file_stays_in_sight_…`, `static_pnetcdf_commits_without_a_pending_write` | their static programs keep their symbols | otherwise as strict |
 | `late_abort_replaces_the_last_save` | its stripped case has gone | otherwise as strict |
 
+## With no write without a copy, and lists that fail the open
+
+These have had no second reader.
+
+| test | change | why |
+| --- | --- | --- |
+| `copy_takes_the_room_of_a_file_that_is_left_to_mpi` | now `full_disk_empties_the_copy_of_a_file_that_is_left_to_mpi` | **reversed**: the save must fail and the copy stay, where the save had to succeed |
+| `crash_of_a_file_that_is_left_to_mpi_goes_untold` | its two full disks have moved to `file_is_written_without_room_for_its_copy` | **reversed**: those saves must be refused |
+| `full_disk_fails_a_save_that_is_left_to_mpi` | the disk has room for the copy, and fills after the first write | without the copy the save is refused |
+| `dead_draft_fails_each_restart` | the one restart that has no room for two versions must give `MPI_ERR_NO_SPACE` | the other three are as strict |
+| `former_member_writes_into_a_private_file`, `stranger_passes_for_a_job_that_runs_as_nobody` | beside another user's `sheaf-incomplete` the open is refused, where the file had to be written | what the stranger must not reach is unchanged |
+| `close_during_a_copy_is_lost`, `draft_takes_a_file_that_was_left_to_mpi`, three tests of notices and handles in `test_paths.py` | NFS or a long name leaves the handle to MPI, where a file named `sheaf-incomplete` did | that obstacle now fails the open, which a new test demands |
+| `crash_tears_a_file_in_a_closed_directory`, `crash_of_a_job_without_any_name_tears_the_file` | must hold, and the first demands the message | stricter |
+| `save_fails_without_room_for_two_versions`, in `open.txt` | its error must be `MPI_ERR_NO_SPACE` | stricter |
+| `hdf5_with_subfiles_cannot_restart_after_a_close` | its saves must be refused | **reversed**, and not run, for lack of such an HDF5 |
+| `lists_with_spaces_or_semicolons`, `patterns_as_typed_protect_nothing`, the unit test of spaces in `routes.rs` | a refusal is due in place of each of the two warnings | stricter |
+| `neighbour_in_a_list_parts_a_name_with_a_space` | its space has a backslash | without one, the open is refused |
+
 ## With signposts and read-only flat files
 
 These have had no second reader yet.

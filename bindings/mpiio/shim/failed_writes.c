@@ -80,6 +80,7 @@ static bool is_draft(int descriptor) {
  * one of them may be closed first. */
 static void spoil(struct watch *watch, int descriptor __attribute__((unused))) {
     watch->has_failed = true;
+    watch->has_lacked_room = lacks_room();
     path_raise_alarm(watch->alarm);
 }
 
@@ -100,6 +101,7 @@ static void note_failed_write(int descriptor) {
         visit_watches(descriptor, spoil);
     } else if (!has_write_failed) {
         has_write_failed = true;
+        being_changed->has_lacked_room = lacks_room();
         being_changed->untold++;
     }
 }

@@ -187,7 +187,6 @@ void route_alone(const char *path, struct route *route) {
     if (route->kind == LEFT_TO_MPI) find_twin(tally_of(path), route, NULL);
     /* The job may have it open by another path, or on other ranks. */
     if (route->kind == LEFT_TO_MPI && path_is_open(path, own_job_name)) route->kind = ORDINARY;
-    route_around_subfiling(path, route);
 }
 
 struct route route_together(MPI_Comm comm, const char *path) {
@@ -258,9 +257,8 @@ static bool admit_in_session(const char *path) {
     struct route route;
     find_route(path, &route);
     if (route.kind == ORDINARY || route.kind == STORED)
-        fprintf(stderr, "sheaf: %s %s: the program has not called MPI_Init. Call that too, if it uses sessions\n", path,
-                route.kind == STORED ? "cannot be used" : "is left to MPI, and a crash may leave half of it");
-    return route.kind == LEFT_TO_MPI || route.kind == ORDINARY;
+        fprintf(stderr, "sheaf: %s cannot be used: the program has not called MPI_Init. Call that too, if it uses sessions\n", path);
+    return route.kind == LEFT_TO_MPI;
 }
 
 static int open_in_session(MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI_File *handle) {

@@ -198,13 +198,19 @@ bool tells_of_failure(int code) {
     return class == MPI_ERR_NO_SPACE || class == MPI_ERR_QUOTA || (class == MPI_ERR_IO && number != 0);
 }
 
+int or_no_space(const struct file *file, int code) {
+    int class = MPI_SUCCESS;
+    if (code != MPI_SUCCESS && file->watch.has_lacked_room) PMPI_Error_class(code, &class);
+    return class == MPI_ERR_IO ? MPI_ERR_NO_SPACE : code;
+}
+
 int after_change(struct file *file, int code) {
     being_changed = NULL;
     bool has_failed = tells_of_failure(code) || file->watch.has_failed;
     int number = errno;
     path_after(file->path, code != MPI_SUCCESS, has_failed);
     errno = number;
-    return code;
+    return has_failed ? or_no_space(file, code) : code;
 }
 
 /* Open MPI's ROMIO makes a nonblocking write at once, cuts its length to an int, and puts the whole
@@ -274,6 +280,7 @@ static int end_path(struct file *file, enum ending ending) {
     /* A program that has not waited for a nonblocking write may have closed the file under it. */
     bool is_unfinished = file->watch.running > 0 || file->watch.untold > 0;
     path_after(file->path, false, file->watch.has_failed || is_unfinished);
+    if (file->watch.has_lacked_room) path_note_lack_of_room(file->path);
     int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed, &is_in_place, &is_left_torn));
     if (is_left_torn) set_given_up(file->identity, true);
     file->path = NULL;

@@ -270,6 +270,8 @@ bool is_in_store(const char *path) {
  * through MPI-IO instead, and one that this job is writing is read from its draft. */
 int ncmpi_inq_file_format(const char *path, int *format) {
     struct route route = route_of_query(path);
+    /* The file may be in the store, and NC_ENOENT would have the model start cold. */
+    if (route.kind == REFUSED) return NC_EFILE;
     if (route.kind != STORED) {
         char draft[4096];
         if (route.kind == ORDINARY && path_of_draft(path, job_name(MPI_COMM_SELF), draft))
@@ -304,7 +306,8 @@ bool open_for_format(const char *path, int *descriptor) {
     /* A flat file tells its own format. Should the open be the program's after all, it gets that too. */
     bool is_at_path = route.kind == STORED && !sheaf_name(path) && NEXT(access)(path, F_OK) == 0;
     if (is_at_path && !is_signpost(path)) return false;
-    if (route.kind == STORED) *descriptor = open_signature(path);
+    if (route.kind == REFUSED) errno = EIO, *descriptor = -1;
+    else if (route.kind == STORED) *descriptor = open_signature(path);
     else if (route.kind == ORDINARY && path_of_draft(path, job_name(MPI_COMM_SELF), draft))
         *descriptor = open(draft, O_RDONLY, 0);
     else return false;

@@ -40,21 +40,34 @@ static bool is_given_up(uint64_t identity) {
     return is_so;
 }
 
+/* HDF5's subfiling driver opens only a stub through MPI-IO. It writes the data by itself, to files that it names after
+ * the inode at the stub's path. So no draft or copy can protect them, and a stored stub would lead to none. */
+static bool is_unfit_for_subfiling(const struct file *file) {
+    /* The function has had two names. */
+    static struct function opening[] = {{.name = "H5_open_subfiling_stub_file"}, {.name = "H5FD__subfiling_open_stub_file"}};
+    bool only_reads_path = file->route.kind == ORDINARY && file->mode & MPI_MODE_RDONLY;
+    return !only_reads_path && is_within_any(opening, COUNT_OF(opening));
+}
+
 int check_open(const struct file *file, MPI_Comm comm, const char *path) {
     const char *hidden = file->mode & MPI_MODE_RDONLY ? NULL : find_hidden_library(file->opener);
     /* PnetCDF's second handle belongs to an open that has been let through. */
     bool needs_last_save = !file->starts_afresh && !file->is_for_independent_mode;
     /* For each reason, the lowest rank that has it. That one prints it. */
-    enum { HIDDEN, GIVEN_UP, REASONS };
+    enum { HIDDEN, SUBFILING, GIVEN_UP, REASONS };
     int rank = file->ranks.rank, none = file->ranks.size;
     int first[REASONS] = {[HIDDEN] = hidden ? rank : none,
+                          [SUBFILING] = is_unfit_for_subfiling(file) ? rank : none,
                           [GIVEN_UP] = needs_last_save && is_given_up(file->identity) ? rank : none};
     PMPI_Allreduce(MPI_IN_PLACE, first, REASONS, MPI_INT, MPI_MIN, comm);
     if (first[HIDDEN] == rank)
         fprintf(stderr, "sheaf: cannot open %s for writing: the program has a static %s and has been stripped, so its "
                         "unfinished saves cannot be told from whole ones. Keep its symbols, or link %s dynamically\n",
                 path, hidden, hidden);
-    if (first[HIDDEN] != none) return MPI_ERR_UNSUPPORTED_OPERATION;
+    if (first[SUBFILING] == rank)
+        fprintf(stderr, "sheaf: cannot open %s: HDF5's subfiling driver does not write through MPI-IO, so a crash could "
+                        "tear it. Use H5Pset_fapl_mpio, or take the file out of Sheaf's settings\n", path);
+    if (first[HIDDEN] != none || first[SUBFILING] != none) return MPI_ERR_UNSUPPORTED_OPERATION;
     if (first[GIVEN_UP] == rank)
         fprintf(stderr, "sheaf: cannot open %s: this job has left its last save of it unfinished. Save it anew, and "
                         "close it with H5Fclose, nc_close or ncmpi_close\n", path);

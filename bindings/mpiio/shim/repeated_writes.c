@@ -69,5 +69,5 @@ int after_write(struct file *file, const struct own_write *call, int code) {
     if (call->together) end_collective(file);
     file->watch.untold -= has_write_failed;
     has_write_failed = false;
-    return code;
+    return has_failed ? or_no_space(file, code) : code;
 }

@@ -66,6 +66,8 @@ void path_after(struct path_handle *handle, bool was_refused, bool has_failed);
 /* The same for a blocking write. `span` is null if it is not known. */
 void path_after_write(struct path_handle *handle, const struct comm *ranks, const struct span *span,
                       bool was_refused, bool has_failed);
+/* Has a close that fails for a lost write give MPI_ERR_NO_SPACE. */
+void path_note_lack_of_room(struct path_handle *handle);
 void path_after_resize(struct path_handle *handle, struct comm ranks, bool is_empty);
 bool path_begin_close(struct path_handle *handle, struct comm ranks, enum ending ending);
 /* An alarm tells the job's other handles that the draft lacks a write. Unlike the handle, it may be

@@ -23,6 +23,8 @@
 struct watch {
     uint64_t device, inode;
     _Atomic bool has_failed;
+    /* Whether the last change that has failed lacked room. */
+    _Atomic bool has_lacked_room;
     struct path_alarm *alarm;
     /* The handle's descriptor through which changes are read back, or zero. To close one would end MPI's locks. */
     int reader;
@@ -196,6 +198,8 @@ extern _Thread_local bool has_opened_nothing;
 
 /* Whether MPI's `code`, with errno as MPI has left it, says that the file system has failed a change. */
 bool tells_of_failure(int code);
+/* The code that the program is to get for a change. MPI may give MPI_ERR_IO for a lack of room. */
+int or_no_space(const struct file *file, int code);
 
 /* repeated_writes.c */
 
@@ -433,11 +437,6 @@ bool is_refused_by_hdf5(const struct file *file);
 
 /* Whether a write has only what HDF5 writes at every close. */
 bool is_hdf5_bookkeeping(const void *buffer, MPI_Count count, MPI_Datatype type);
-
-/* subfiling.c */
-
-/* Changes the route of a path that HDF5's subfiling driver is opening, and tells the user. */
-void route_around_subfiling(const char *path, struct route *route);
 
 /* library_syncs.c */
 

@@ -212,8 +212,6 @@ extern "C" fn path_before(handle: &Handle, comm: Option<&MpiComm>, edit: Option<
     guarded(|| {
         let mut handle = handle.lock();
         let ready = handle.before(comm.map(|comm| (*comm).into()), edit.copied());
-        let obstacle = handle.obstacle.take();
-        say_unprotected(handle.place(), obstacle);
         handle.notice.take().into_iter().for_each(say_once);
         ready.map_err(translate)
     })
@@ -222,6 +220,11 @@ extern "C" fn path_before(handle: &Handle, comm: Option<&MpiComm>, edit: Option<
 #[c_function]
 extern "C" fn path_after(handle: &Handle, was_refused: bool, has_failed: bool) {
     handle.lock().after(was_refused, has_failed);
+}
+
+#[c_function]
+extern "C" fn path_note_lack_of_room(handle: &Handle) {
+    handle.lock().note_lack_of_room();
 }
 
 #[c_function]

@@ -7,23 +7,10 @@ use sheaf_export::c_function;
 use sheaf_net::os::variables::{self, environment};
 use tracing::level_filters::LevelFilter;
 
-use crate::routes::ROUTES;
-
 #[c_function]
 extern "C" fn warn_of_ignored_settings() {
     sheaf::log_to_stderr();
     variables::warn_of_ignored();
-    if let Some(item) = ROUTES.futile_name() {
-        tracing::warn!(
-            "ignoring {item} in SHEAF_FILES, which matches only the last part of a path"
-        );
-    }
-    if let Some(item) = ROUTES.spaced_name() {
-        tracing::warn!(
-            "taking '{item}' in SHEAF_FILES for one name with spaces. If it is a list, put colons \
-             between its items. If not, put a backslash before each space"
-        );
-    }
 }
 
 #[c_function(on_panic = timeouts::DEFAULT_LATENESS.as_secs_f64())]

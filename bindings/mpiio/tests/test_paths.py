@@ -10,6 +10,8 @@ from array import array
 from rig import BUILD, CLIENTS, LAUNCH, MPIS, TIMEOUT, Rig, library
 
 MIB = 1 << 20
+# A name that is too long for a draft, to which MPI adds, and short enough for a copy.
+NO_ROOM_FOR_A_DRAFT = "n" * 210
 
 
 class PathRig(Rig):
@@ -411,44 +413,49 @@ class Settings(Writers):
         self.job("openmpi", 2, "sh", "-c", unset, "sh", sys.executable, "-c", script)
         self.assertEqual(self.file.read_text(), "nn")
 
-    def test_a_file_that_cannot_be_protected_is_left_to_mpi_with_one_notice(self):
+    def test_a_file_that_can_have_no_draft_is_left_to_mpi_with_one_notice(self):
+        notice, counts = self.lines(path=NO_ROOM_FOR_A_DRAFT)
+        self.assertIn(f"{NO_ROOM_FOR_A_DRAFT} is left to MPI", notice)
+        self.assertEqual(counts, "sheaf: 0 files committed, 1 left to MPI")
+
+    def test_a_file_that_can_have_no_copy_either_is_refused(self):
+        def check_refusal(path):
+            outcomes, said = self.said(self.launch("mpich", 2, self.client, path, "a", 0, 2))
+            self.assertEqual((outcomes, (self.dir / path).exists()), ({"access"}, False))
+            self.assertRegex(said[0], f"cannot open .*{path}: .*take the file out of SHEAF_PATHS")
+
+        check_refusal("n" * 240)
         (self.dir / "sheaf-incomplete").symlink_to(self.dir / "elsewhere", target_is_directory=True)
         (self.dir / "elsewhere").mkdir()
-        notice, counts = self.lines()
-        self.assertIn("state is left to MPI", notice)
-        self.assertEqual(counts, "sheaf: 0 files committed, 1 left to MPI")
+        check_refusal("state")
         self.assertEqual(os.listdir(self.dir / "elsewhere"), [])
-        (self.dir / "sheaf-incomplete").unlink()
-        for length in [228, 240]:
-            self.assertIn("is left to MPI", self.lines(path="n" * length)[0])
 
     def test_the_notice_is_not_repeated_when_the_file_is_opened_again(self):
-        script = """if True:
+        script = f"""if True:
             from mpi4py import MPI
             for _ in range(3):
-                file = MPI.File.Open(MPI.COMM_WORLD, "state", MPI.MODE_RDWR | MPI.MODE_CREATE)
+                file = MPI.File.Open(MPI.COMM_WORLD, "{NO_ROOM_FOR_A_DRAFT}", MPI.MODE_RDWR | MPI.MODE_CREATE)
                 file.Write_at_all(MPI.COMM_WORLD.rank, b"a"), file.Close()"""
-        (self.dir / "sheaf-incomplete").touch()
         _, said = self.said(self.launch("openmpi", 2, sys.executable, "-c", script))
-        self.assertEqual(len([line for line in said if "state is left to MPI" in line]), 1, said)
-        self.assertEqual(self.file.read_text(), "aa")
+        self.assertEqual(len([line for line in said if "is left to MPI" in line]), 1, said)
+        self.assertEqual((self.dir / NO_ROOM_FOR_A_DRAFT).read_text(), "aa")
 
     def test_a_file_that_one_handle_has_left_to_mpi_is_not_made_a_draft_by_the_next(self):
+        """The first handle's path has no room for a draft's name."""
         script = """if True:
             import os
             from mpi4py import MPI
             world = MPI.COMM_WORLD
             if world.rank == 1:
-                open("sheaf-incomplete", "w").close()
-                own = MPI.File.Open(MPI.COMM_SELF, "state", MPI.MODE_RDWR)
-                os.unlink("sheaf-incomplete")
+                own = MPI.File.Open(MPI.COMM_SELF, "./" * 105 + "state", MPI.MODE_RDWR)
             common = MPI.File.Open(world, "./state", MPI.MODE_RDWR)
             common.Write_at_all(1 + world.rank, b"a")
             if world.rank == 1:
                 own.Write_at(0, b"H"), own.Close(), os._exit(1)
             world.Barrier()"""
         self.file.write_text("oooo")
-        self.launch("openmpi", 2, sys.executable, "-c", script).communicate(timeout=TIMEOUT)
+        said = self.launch("openmpi", 2, sys.executable, "-c", script).communicate(timeout=TIMEOUT)[1]
+        self.assertIn("is left to MPI", said)
         self.assertEqual(self.file.read_text()[0], "H")
 
     def test_in_a_coupled_run_one_program_may_load_the_layer(self):

@@ -11,7 +11,7 @@ use sheaf_core::comm::Comm;
 use sheaf_fs::CheckedFile;
 
 use crate::entry::{Entry, Status, Version};
-use crate::error::{Error, ErrorKind, Result, if_present, insist};
+use crate::error::{Result, if_present, insist};
 use crate::permissions::make_file_for_copy;
 use crate::place::{Note, Place};
 use crate::previous;
@@ -119,18 +119,15 @@ pub fn sync_length(file: &File, length: u64) -> io::Result<()> {
     if file.metadata()?.len() < length { Err(lost()) } else { Ok(()) }
 }
 
-/// For a `draft` that keeps its inode, and cannot be copied. Gives `None` if not even a mark can be made.
-pub fn mark_if_possible(place: &Place, draft: &Draft, own: &Own) -> Result<Option<PreviousCopy>> {
+/// For a `draft` that is written in place, and has no previous version to copy.
+pub fn mark(place: &Place, draft: &Draft, own: &Own) -> Result<PreviousCopy> {
     let entry = place.note(draft.id, Note::Copy);
     let confirm = || rivals::confirm(place, draft.inode, own).map(drop);
-    let mark = || {
+    let make = || {
         previous::make_mark(&entry)?;
         previous::give_name(place, own.job, &entry, confirm)
     };
-    match mark().inspect_err(|_| _ = entry.remove()) {
-        Err(Error { kind: ErrorKind::NoSpace | ErrorKind::Denied, .. }) => Ok(None),
-        marked => marked.map(|()| Some(PreviousCopy::Mark)),
-    }
+    make().map(|()| PreviousCopy::Mark).inspect_err(|_| _ = entry.remove())
 }
 
 /// Opens the file's `inode` for reading, unless another file has its name.

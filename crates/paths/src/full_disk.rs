@@ -10,7 +10,7 @@ use sheaf_core::timeouts;
 use crate::entry::Status;
 use crate::place::Place;
 use crate::replaced::{self, Pointer};
-use crate::{earlier, guard, offspring, writers};
+use crate::{earlier, offspring, writers};
 
 /// Removes the old versions that this process can find on the disk of the file that it is `writing`, and
 /// says whether the write is worth another try. A process that `is_rank` also takes other jobs' versions.
@@ -42,7 +42,7 @@ pub fn free_room_for_write(writing: BorrowedFd, is_rank: bool) -> bool {
     // Another rank's removal may still be under way, and Lustre frees the room only afterwards.
     let is_room_coming = freed_at.is_some_and(|at| at.elapsed() < timeouts::PATH_ROOM_RETURN);
     if !has_freed && !is_room_coming {
-        has_freed = give_up_copies(writing);
+        has_freed = give_up_earlier_version(writing);
     }
     if has_freed {
         *freed_at = Some(Instant::now());
@@ -50,15 +50,11 @@ pub fn free_room_for_write(writing: BorrowedFd, is_rank: bool) -> bool {
     has_freed || is_room_coming
 }
 
-/// The last resort is what stands beside the files that this process has open.
-fn give_up_copies(writing: BorrowedFd) -> bool {
+/// The last resort is the [`earlier`] versions of the files that this process has open. The copy of a
+/// file's previous version is never given up, since a crash would then leave no whole one.
+fn give_up_earlier_version(writing: BorrowedFd) -> bool {
     let mut open = writers::all().into_iter().filter(|(place, _)| shares_disk(place, writing));
-    if open.any(|(place, job)| earlier::give_up(&place, job)) {
-        return true;
-    }
-    // A save that is left to MPI must fit wherever it would without Sheaf.
-    let guarded = writers::take_guarded(|place| shares_disk(place, writing));
-    guarded.iter().filter(|(place, owner)| guard::give_up_copy(place, *owner)).count() > 0
+    open.any(|(place, job)| earlier::give_up(&place, job))
 }
 
 fn shares_disk(place: &Place, file: BorrowedFd) -> bool {

@@ -1,7 +1,8 @@
 //! Keeping the [previous](crate::previous) version of a file that is left to MPI.
 //!
 //! Invariants:
-//! - The job's copy, or else its mark, is there before MPI changes the file, unless this user can keep neither.
+//! - The job's copy, or else its mark, is there before MPI changes the file. Otherwise the open or the change fails.
+//! - A mark stands in only for a file that is new or empty, and a copy never gives its room up.
 //! - It is retired by the rules for a draft's, and stays only after a failed write or a crash.
 //! - The file system may show a node an old record. So these opens have one of their own, the *ledger*, on
 //!   which they act only under its lock.
@@ -15,9 +16,9 @@ use sheaf_fs::{is_coherent, is_full};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::closing::{self, Changes, Ended, Ending};
-use crate::copy::{Copy, copy_share, mark_if_possible};
+use crate::copy::{Copy, copy_share, mark};
 use crate::error::{Error, ErrorKind, Result, may_pass, outlast_faults};
-use crate::place::{Note, Place, random};
+use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Locked, Member, PreviousCopy, Record, Stage};
 use crate::rivals::{self, Own};
 use crate::{previous, replaced, undo};
@@ -50,29 +51,38 @@ pub struct Guard {
 }
 
 impl Guard {
-    /// Comes before MPI's open. Gives `None` if the file is not regular, or nothing can be kept beside it.
-    pub fn begin(comm: Comm, place: &Place, job: u64, member: Member) -> Result<Option<Self>> {
+    /// Comes before MPI's open of a regular file, or of a new one.
+    ///
+    /// # Errors
+    /// If nothing can be kept beside the file, or some rank could not keep it.
+    pub fn begin(comm: Comm, place: &Place, job: u64, member: Member) -> Result<Self> {
         let owner = comm.broadcast(owner(job));
         let guard = Self { owner, ledger: comm.broadcast(ledger_of(place, owner)), member };
-        let has_entered = comm.lead(|| match guard.enter(place) {
-            Err(error) if !may_pass(&error) || place.lacks_dir() => Ok(0),
-            entered => entered.map(u64::from).map_err(Error::from),
+        comm.lead(|| match owner {
+            0 => Err(ErrorKind::Denied.because("the job has no name to keep it under")),
+            _ => guard.enter(place).map_err(lasting_as_denied),
         })?;
-        Ok((has_entered > 0).then_some(guard))
+        if !guard.is_in_reach(comm, place) {
+            guard.cancel(comm, place);
+            return comm.agree(Err(out_of_reach()));
+        }
+        Ok(guard)
+    }
+
+    /// Ends an open that has not come about.
+    pub fn cancel(self, comm: Comm, place: &Place) {
+        comm.lead(|| self.end(place, Ending::Commit, Changes::None).map(drop)).ok();
     }
 
     /// Whether each rank can make the copy. One may have another link of the file, or a disk of its own.
-    pub fn is_in_reach(self, comm: Comm, place: &Place) -> bool {
+    fn is_in_reach(self, comm: Comm, place: &Place) -> bool {
         let dir = place.dir.identity().map_or(0, |(_, inode)| inode);
         let is_same = comm.all_have(xxh3_64_with_seed(place.name().as_bytes(), dir));
         let should_see = matches!(is_coherent(&place.dir.path()), Ok(true));
         is_same && !comm.any(should_see && !place.note(self.ledger, Note::Record).is_file())
     }
 
-    fn enter(self, place: &Place) -> io::Result<bool> {
-        if self.owner == 0 || place.file().status()?.is_some_and(|found| !found.is_file()) {
-            return Ok(false);
-        }
+    fn enter(self, place: &Place) -> io::Result<()> {
         let mut locked = Locked::take_past_caches(place, self.ledger)?;
         // This fails if the copy's name would be too long.
         previous::exists(place, self.owner)?;
@@ -80,7 +90,7 @@ impl Guard {
         let saved = locked.save();
         // The lock then takes the empty directories with it.
         locked.record.drafts.retain(|_| saved.is_ok());
-        saved.map(|()| true)
+        saved
     }
 
     /// Another job's save may have removed the ledger, so this makes what is missing.
@@ -112,10 +122,7 @@ impl Guard {
         if Record::read(place, self.ledger).is_ok_and(|it| it.drafts.iter().any(is_listed)) {
             return Ok(());
         }
-        let mut locked = match Locked::take_past_caches(place, self.ledger) {
-            Err(error) if !may_pass(&error) => return Ok(()),
-            taken => taken?,
-        };
+        let mut locked = Locked::take_past_caches(place, self.ledger)?;
         let entry = self.entry_in(&mut locked.record);
         if is_listed(entry) {
             return Ok(());
@@ -123,14 +130,27 @@ impl Guard {
         // A save that has failed is being made again.
         entry.is_spoiled &= !entry.changers.is_empty() || !entry.finished_groups.contains(&group);
         closing::add_changer(place, self.owner, entry, number, group)?;
-        if entry.stage == Stage::Uncopied {
-            outlast_faults(|| self.keep_previous(place, entry))?;
+        let is_first_change = entry.stage == Stage::Uncopied;
+        if is_first_change {
+            // A lack of room is not waited out, or each of the program's writes would wait.
+            outlast_faults(|| match self.keep_previous(place, entry) {
+                Err(error) if error.kind == ErrorKind::Io => Err(error),
+                outcome => Ok(outcome),
+            })?
+            .map_err(previous::explain_refusal)?;
             entry.stage = Stage::InPlace;
         }
-        Ok(self.save(place, &mut locked).map(drop)?)
+        let has_made_copy = is_first_change && entry.copy != Some(PreviousCopy::Inherited);
+        // Unless the ledger lists this handle, another's close would retire the copy under it.
+        let saved = locked.save();
+        if saved.is_err() && has_made_copy {
+            // The file is untouched, so no restart needs to be stopped.
+            previous::remove(place, self.owner).ok();
+        }
+        Ok(saved?)
     }
 
-    /// On a full disk it removes the ledger instead, and gives false. Each close must then decide alone.
+    /// For a close. On a full disk it removes the ledger instead, and gives false. Each close must then decide alone.
     fn save(self, place: &Place, locked: &mut Locked) -> io::Result<bool> {
         let has_room = locked.record.drafts.iter().all(|it| it.handles == 0) || place.room()? > 0;
         match has_room.then(|| locked.save()) {
@@ -150,20 +170,23 @@ impl Guard {
         }
         let (own, old) = (self.own(place)?, place.file().status()?);
         entry.inode = old.map_or(0, |old| old.version.inode);
-        let room = place.room()?.saturating_add(replaced::remove_all(place));
-        if old.is_some_and(|old| old.version.size > 0 && old.room < room) {
-            let mut copy = || {
-                let copy = Copy::begin(place, entry, Access::Write, None)?;
-                copy_share(Comm::ALONE, place, entry.id, entry.stage, copy.work, None)?;
-                copy.finish_previous(place, entry, &own)
-            };
-            match copy().inspect_err(|_| _ = place.note(self.ledger, Note::Copy).remove()) {
-                Err(Error { kind: ErrorKind::NoSpace | ErrorKind::Denied, .. }) => {}
-                copied => return copied,
-            }
+        let mut room = place.room()?.saturating_add(replaced::remove_all(place));
+        let Some(old) = old.filter(|old| old.version.size > 0) else {
+            entry.copy = Some(mark(place, entry, &own)?);
+            return Ok(());
+        };
+        if old.room >= room {
+            room += replaced::free_room(place);
         }
-        entry.copy = mark_if_possible(place, entry, &own)?;
-        Ok(())
+        if old.room >= room {
+            return Err(ErrorKind::NoSpace.because("there is no room for it"));
+        }
+        let mut copy = || {
+            let copy = Copy::begin(place, entry, Access::Write, None)?;
+            copy_share(Comm::ALONE, place, entry.id, entry.stage, copy.work, None)?;
+            copy.finish_previous(place, entry, &own)
+        };
+        copy().inspect_err(|_| _ = place.note(self.ledger, Note::Copy).remove())
     }
 
     /// Follows MPI's close, on the leader.
@@ -242,12 +265,15 @@ impl Guard {
     }
 }
 
-/// Leaves a mark in place of the `owner`'s copy, and no ledger, for a write that lacks room. Says whether room
-/// may have been freed, which another rank can have done a moment ago.
-pub fn give_up_copy(place: &Place, owner: u64) -> bool {
-    place.note(ledger_of(place, owner), Note::Record).remove().ok();
-    let (copy, mark) = (place.previous(owner), place.note(random(), Note::Copy));
-    let Ok(Some(found)) = copy.status() else { return false };
-    let replace = || previous::make_mark(&mark).and_then(|()| mark.rename_to(&copy));
-    found.room == 0 || replace().inspect_err(|_| _ = mark.remove()).is_ok()
+/// The error if some ranks of an open cannot find what its leader keeps beside the file.
+pub fn out_of_reach() -> Error {
+    ErrorKind::Denied.because("its ranks do not all reach one file by one name")
+}
+
+/// An error that is no passing fault, such as a name that is too long, shows that nothing may be kept there.
+fn lasting_as_denied(error: io::Error) -> Error {
+    match may_pass(&error) || is_full(&error) {
+        true => error.into(),
+        false => ErrorKind::Denied.because(error.to_string()),
+    }
 }

@@ -16,7 +16,7 @@ use sheaf_fs::CheckedFile;
 
 use crate::beginning::Request;
 use crate::closing::{self, Changes, Ended, Ending};
-use crate::copy::{Copy, Work, copy_share, mark_if_possible};
+use crate::copy::{Copy, Work, copy_share};
 use crate::debts::{Debts, Span};
 use crate::departures::Departure;
 use crate::descriptors::{self, Held};
@@ -104,6 +104,8 @@ pub struct Handle {
     descriptor: Option<File>,
     /// Why a change has failed, if one has.
     loss: Option<ErrorKind>,
+    /// Whether the file system has refused a change for lack of room.
+    has_lacked_room: bool,
     /// Whether a failed write would go unnoticed. Emptying the draft does not mend that.
     is_unwatched: bool,
     debts: Debts,
@@ -124,9 +126,7 @@ pub struct Handle {
     undo: Option<Undo>,
     /// MPI's descriptor, if it reads the file itself.
     pub being_read: Option<RawFd>,
-    /// Why the file has had to be left unprotected, until the caller takes it.
-    pub obstacle: Option<String>,
-    /// What else the user must be told, until the caller takes it.
+    /// What the user must be told, until the caller takes it.
     pub notice: Option<String>,
 }
 
@@ -176,6 +176,7 @@ impl Handle {
             has_written_together: false,
             descriptor: None,
             loss: None,
+            has_lacked_room: false,
             is_unwatched: false,
             debts: Debts::default(),
             debts_note: random(),
@@ -187,7 +188,6 @@ impl Handle {
             ends_at_last_look: None,
             undo: None,
             being_read: None,
-            obstacle: None,
             notice: None,
         }
     }
@@ -473,6 +473,11 @@ impl Handle {
         self.after(was_refused, has_failed && span.is_none());
     }
 
+    /// Has a close that fails for a lost write give [`ErrorKind::NoSpace`].
+    pub fn note_lack_of_room(&mut self) {
+        self.has_lacked_room = true;
+    }
+
     fn loss(&self) -> Option<ErrorKind> {
         self.loss.or((!self.debts.is_empty()).then_some(ErrorKind::Io))
     }
@@ -503,6 +508,7 @@ impl Handle {
         // Each time, since another handle may have emptied the draft after the last.
         self.alarm().raise();
         self.loss = Some(kind);
+        self.has_lacked_room |= kind == ErrorKind::NoSpace;
     }
 
     /// Keeps the previous version whole from now on, whoever changes the draft.
@@ -569,7 +575,7 @@ impl Handle {
                 copy?.finish_draft(place, draft)?;
             } else {
                 let finished = copy.and_then(|copy| copy.finish_previous(place, draft, &own));
-                self.after_copy_of_previous(draft, &own, finished, may_repeat)?;
+                self.after_copy_of_previous(draft, finished, may_repeat)?;
             }
             let stage = draft.stage;
             locked.save()?;
@@ -612,8 +618,7 @@ impl Handle {
 
     fn after_copy_of_previous(
         &mut self,
-        draft: &mut Draft,
-        own: &Own,
+        draft: &Draft,
         finished: Result<()>,
         may_repeat: bool,
     ) -> Result<()> {
@@ -633,15 +638,7 @@ impl Handle {
         place.note(draft.id, Note::Copy).remove().ok();
         match error.kind {
             ErrorKind::Io if may_repeat => Ok(()),
-            ErrorKind::Io | ErrorKind::Conflict => Err(error),
-            // No copy can be made here, and the program can go on as without Sheaf.
-            ErrorKind::NoSpace | ErrorKind::Denied => {
-                draft.copy = mark_if_possible(place, draft, own)?;
-                self.obstacle = error.message.or_else(|| Some("a rank cannot copy it".into()));
-                draft.is_unprotected = true;
-                draft.stage = Stage::InPlace;
-                Ok(())
-            }
+            _ => Err(previous::explain_refusal(error)),
         }
     }
 
@@ -800,7 +797,8 @@ impl Handle {
             }
             return Ok(Ended::default());
         }
-        let [has_changed, is_unsynced] = comm.any_each([self.has_changed, self.is_unsynced]);
+        let [has_changed, is_unsynced, has_lacked_room] =
+            comm.any_each([self.has_changed, self.is_unsynced, self.has_lacked_room]);
         let loss = comm.agree(self.loss().map_or(Ok(()), |kind| Err(kind.because(""))));
         let is_abort = ending == Ending::Abort;
         let undo = self.undo.take().filter(|_| is_abort);
@@ -809,6 +807,8 @@ impl Handle {
         let undone = undo.map_or(Ok(()), |undo| undo.apply(&self.place));
         let changes = if let Err(Error { kind, .. }) = undone {
             Changes::Flawed(kind, "it was emptied in place, and its bytes could not be put back")
+        } else if loss.is_err() && has_lacked_room {
+            Changes::Flawed(ErrorKind::NoSpace, "a write or a sync has failed for lack of room")
         } else if let Err(Error { kind, .. }) = loss {
             Changes::Flawed(kind, "a write or a sync has failed")
         } else if comm.rank == 0 && self.is_given_up() {

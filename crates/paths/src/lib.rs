@@ -10,7 +10,7 @@
 //!   not emptied it has to `copy` the file, so that the previous version stays whole.
 //! - A file that must keep its inode is its own draft. It is written in place, beside a copy of its
 //!   `previous` version. So is one that a close has committed while other handles can write.
-//! - A file that can have no draft is left to MPI, and its `guard` keeps such a copy.
+//! - A file that can have no draft is left to MPI, and its `guard` keeps such a copy. Without a copy, no write.
 //! - The version that a close has `replaced` stays for a while. A rank whose descriptor it has `outdated` is refused.
 //! - `rivals` decides between jobs, and deals with what dead ones have left.
 //!

@@ -9,15 +9,15 @@ use sheaf_core::comm::Comm;
 use sheaf_core::timeouts;
 
 use crate::beginning::{Clobber, Request, begin, find_obstacle};
-use crate::closing::{Changes, Ending, discard, follow_unlink};
+use crate::closing::{Ending, discard, follow_unlink};
 use crate::departures::{self, Departure};
 use crate::descriptors::Descriptor;
 use crate::entry::Version;
 use crate::error::{Error, ErrorKind, Result, insist, may_pass};
-use crate::guard::Guard;
+use crate::guard::{Guard, out_of_reach};
 use crate::handle::{Found, Handle};
 use crate::place::{Note, Place, random};
-use crate::previous::check_no_other_copy;
+use crate::previous::{self, check_no_other_copy};
 use crate::reading::{ReaderNote, Witness};
 use crate::record::{Draft, Locked, Member, Record, Stage};
 use crate::rivals::{self, conflict};
@@ -101,7 +101,7 @@ struct Plan {
 /// # Errors
 /// If the job may have a draft of the file, and this open can neither join it nor rule that out.
 /// If another job has not finished writing the file in place. Or if the file system fails, or other jobs
-/// replace the file, during every try to open it.
+/// replace the file, during every try to open it. Or if a writer can get neither a draft nor a copy.
 pub fn open(comm: Comm, place: &Place, request: Request, mpi: &mut dyn MpiFile) -> Result<Opened> {
     if request.writes {
         replaced::forget(place);
@@ -260,7 +260,6 @@ fn open_once(
                             Err(error)
                         };
                     }
-                    opened.obstacle = handle.obstacle.take();
                     opened.notice = handle.notice.take().or(opened.notice);
                 }
                 return Ok(Some(Opened { is_open, handle: Some(handle), ..opened }));
@@ -315,11 +314,17 @@ fn leave_to_mpi(
     mpi: &mut dyn MpiFile,
 ) -> Result<Opened> {
     // Without an obstacle, MPI is going to refuse the open.
-    let guard = match comm.any(comm.rank == 0 && opened.obstacle.is_some()) && !request.deletes {
-        true => Guard::begin(comm, place, request.job, new_member(comm, request))?,
-        false => None,
+    let is_at_stake = comm.rank == 0 && opened.obstacle.is_some() && can_be_torn(place, request);
+    let obstacle = opened.obstacle.clone().unwrap_or_default();
+    let refusal = |error| {
+        let explain = |why: String| match why.contains(&obstacle) {
+            true => why,
+            false => format!("it cannot be replaced at one stroke: {obstacle}. And {why}"),
+        };
+        previous::explain_refusal(error).explained(explain)
     };
-    let is_in_reach = guard.is_none_or(|guard| guard.is_in_reach(comm, place));
+    let begin_guard = || Guard::begin(comm, place, request.job, new_member(comm, request));
+    let guard = comm.any(is_at_stake).then(begin_guard).transpose().map_err(refusal)?;
     let removed = comm.lead(|| -> Result<()> {
         // The library has been kept from this, for a draft that it does not get after all.
         if request.clobber == Clobber::Remove {
@@ -333,13 +338,33 @@ fn leave_to_mpi(
     opened.obstacle.take_if(|_| !opened.is_open || comm.rank != 0);
     if let Some(guard) = guard {
         let found = Found::at(place, Stage::InPlace, true);
-        if opened.is_open && is_in_reach && !comm.any(!found.is_identified()) {
-            opened.handle = Some(Handle::guarded(place, request, guard, found));
+        if !opened.is_open {
+            guard.cancel(comm, place);
+        } else if comm.any(!found.is_identified()) {
+            mpi.close();
+            guard.cancel(comm, place);
+            return comm.agree(Err(refusal(out_of_reach())));
         } else {
-            comm.lead(|| guard.end(place, Ending::Commit, Changes::None).map(drop)).ok();
+            opened.handle = Some(Handle::guarded(place, request, guard, found));
         }
     }
     removed.map(|()| opened)
+}
+
+/// False for a device, a pipe or a scratch file, and if MPI is going to refuse the open with an error of its own.
+fn can_be_torn(place: &Place, request: Request) -> bool {
+    let is_refused = |error: io::Error| !may_pass(&error);
+    let stays = request.clobber != Clobber::Remove;
+    match place.file().status() {
+        _ if request.deletes => false,
+        Err(error) => !is_refused(error),
+        Ok(None) => request.creates && !place.lacks_dir(),
+        Ok(Some(found)) if !found.is_file() => false,
+        Ok(Some(_)) if !stays => true,
+        Ok(Some(_)) => {
+            !request.is_exclusive && !place.file().check_writable().is_err_and(is_refused)
+        }
+    }
 }
 
 /// The end of [`open_once`] for a reader.

@@ -5,12 +5,13 @@
 //! - A job has one copy of a file. After a failed close, its next open keeps that one.
 //! - While the copy is there, no other job opens the file, changes it or replaces it.
 //! - Only its job and its user remove it.
-//! - If there is nothing to copy, or no room, an empty *mark* takes its place, so that a restart is still told.
+//! - If there is nothing to copy, an empty *mark* takes its place, so that a restart is still told.
+//! - If neither can be kept, the file is not changed.
 
 use std::io;
 
 use crate::entry::{Entry, Version};
-use crate::error::{ErrorKind, Result, if_present, insist, is_unusable_place, undone};
+use crate::error::{Error, ErrorKind, Result, if_present, insist, is_unusable_place, undone};
 use crate::permissions::could_have_written;
 use crate::place::{Note, Place};
 use crate::rivals::conflict;
@@ -40,6 +41,21 @@ pub fn check_no_other_copy(place: &Place, job: u64) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Words the `error` for which no copy can be kept.
+pub fn explain_refusal(error: Error) -> Error {
+    let remedy = match error.kind {
+        ErrorKind::NoSpace => "Free some room",
+        ErrorKind::Denied => "Mend that",
+        ErrorKind::Io | ErrorKind::Conflict => return error,
+    };
+    error.explained(|why| {
+        format!(
+            "no copy of its previous version can be kept, so a crash could tear it: {why}. \
+             {remedy}, or take the file out of SHEAF_PATHS"
+        )
+    })
 }
 
 /// What the user can do with the `job`'s copy. `mv` would cost the file its links and its owner.

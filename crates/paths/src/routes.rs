@@ -1,5 +1,6 @@
 //! Which paths reach Sheaf: the prefix `sheaf:`, `SHEAF_FILES` and `SHEAF_PATHS`.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
@@ -35,8 +36,8 @@ pub struct Routes {
     /// 4.13 times as long. Set it for a program that cannot pass the prefix `sheaf:`. See
     /// journal/mpiio-against-romio.md.
     names: Vec<(String, Pattern)>,
-    /// The items of `SHEAF_FILES` that have spaces, and are taken for one name.
-    spaced_names: Vec<String>,
+    /// Why no path can be told to match `SHEAF_FILES` or not, if that is so.
+    mistake: Option<String>,
     /// Of `SHEAF_PATHS`. These are absolute.
     ///
     /// Matching files stay whole until a close succeeds. It is off because it needs room for two
@@ -65,7 +66,7 @@ impl Routes {
                 patterns.extend(spellings(&home, Path::new(rest)));
             }
         }
-        // A match too many takes a file from its path, so `ocean *.nc` must not stand for `*.nc`.
+        // A match too many takes a file from its path, so `ocean *.nc` cannot just stand for `*.nc` too.
         let mut spaced_names = Vec::new();
         let names = readings(names, |item| {
             let is_glob = |word| Pattern::new(&item[word]).as_literal().is_none();
@@ -74,8 +75,8 @@ impl Routes {
             are_globs
         });
         Self {
+            mistake: find_mistake(&names, &spaced_names),
             names: names.iter().map(|name| (name.clone(), Pattern::new(name))).collect(),
-            spaced_names,
             paths: patterns,
             store: store.map(resolved),
         }
@@ -85,9 +86,14 @@ impl Routes {
     ///
     /// # Errors
     /// If `SHEAF_FILES` matches a path that is outside the store's folder, or has a file of its own.
+    /// For any path without the prefix, if that list has a mistake: the user may have meant it to match.
     pub fn route(&self, path: &[u8]) -> Result<Route> {
         if let Some(name) = path.strip_prefix(b"sheaf:") {
             return Ok(Route::Stored(name.to_vec()));
+        }
+        if let Some(mistake) = &self.mistake {
+            let path = String::from_utf8_lossy(path);
+            return Err(ErrorKind::Denied.because(format!("cannot use {path}: {mistake}")));
         }
         let given = Path::new(OsStr::from_bytes(Place::split_driver(path).1));
         let Some(name) = given.file_name().filter(|_| !path.ends_with(b"/")) else {
@@ -103,18 +109,6 @@ impl Routes {
     /// Whether `SHEAF_FILES` matches `name`, which is the last part of a path.
     pub fn is_stored_by_name(&self, name: &str) -> bool {
         self.names.iter().any(|(text, glob)| text == name || glob.matches(name))
-    }
-
-    /// An item of `SHEAF_FILES` that has a slash, and so can match no last part of a path.
-    pub fn futile_name(&self) -> Option<&str> {
-        let with_slash =
-            self.names.iter().map(|(text, _)| &**text).filter(|name| name.contains('/'));
-        with_slash.min_by_key(|name| name.len())
-    }
-
-    /// An item of `SHEAF_FILES` that is taken for one name, though it may be a list with spaces.
-    pub fn spaced_name(&self) -> Option<&str> {
-        self.spaced_names.iter().map(|name| &**name).min_by_key(|name| name.len())
     }
 
     fn stored_name(&self, given: &Path) -> Result<Vec<u8>> {
@@ -165,6 +159,23 @@ impl Routes {
         let mut spellings = [written, Some(with_resolved_parent(given)), target].into_iter();
         spellings.any(|path| path.is_some_and(|path| path.ancestors().any(matches)))
     }
+}
+
+/// What is wrong with `SHEAF_FILES`, given all its readings and those of its items whose spaces are in doubt.
+fn find_mistake(names: &BTreeSet<String>, spaced_names: &[String]) -> Option<String> {
+    // The longer readings have their neighbours in them.
+    if let Some(item) = names.iter().filter(|name| name.contains('/')).min_by_key(|name| name.len())
+    {
+        return Some(format!(
+            "'{item}' in SHEAF_FILES has a slash, but that list matches only the last part of a path. \
+             Leave the folders out, or use SHEAF_PATHS"
+        ));
+    }
+    let item = spaced_names.iter().min_by_key(|name| name.len())?;
+    Some(format!(
+        "'{item}' in SHEAF_FILES has a space, and may be one name or a list. If it is a list, put \
+         colons between its items. If not, put a backslash before each space"
+    ))
 }
 
 /// Whether an item of `SHEAF_PATHS` begins with a path that exists, and has all of its spaces.
@@ -281,13 +292,24 @@ mod tests {
         for list in ["*.rst *.nc", "rst;*.nc", "a , b ;\t*.nc \n c", r"a\ b: *.nc "] {
             let routes = Routes::new(list, "", None);
             assert!(routes.is_stored_by_name("f.nc"), "{list}");
-            assert_eq!(routes.spaced_name(), None, "{list}");
+            assert_eq!(routes.mistake, None, "{list}");
         }
-        let routes = Routes::new("a, ocean *.nc", "", None);
-        assert!(routes.is_stored_by_name("ocean 1.nc") && !routes.is_stored_by_name("f.nc"));
-        assert_eq!(routes.spaced_name(), Some("ocean *.nc"));
-        for list in ["*.nc, ocean *.rst", "*.nc:ocean *.rst"] {
-            assert!(!Routes::new(list, "", None).is_stored_by_name("ice.rst"), "{list}");
+    }
+
+    #[test]
+    fn a_doubtful_space_or_a_slash_refuses_every_path_without_the_prefix() {
+        for (list, cause) in [
+            ("a, ocean *.nc", "'ocean *.nc' in SHEAF_FILES has a space"),
+            ("*.nc:ice.rst ocean.rst", "'ice.rst ocean.rst' in SHEAF_FILES has a space"),
+            ("*.nc:run/*.rst", "'run/*.rst' in SHEAF_FILES has a slash"),
+            ("./rst", "'./rst' in SHEAF_FILES has a slash"),
+        ] {
+            let routes = Routes::new(list, "", None);
+            for path in ["f.nc", "other"] {
+                let message = routes.route(path.as_bytes()).unwrap_err().message.unwrap();
+                assert!(message.contains(cause), "{list}: {message}");
+            }
+            assert_eq!(routes.route(b"sheaf:f").unwrap(), Route::Stored(b"f".into()));
         }
     }
 

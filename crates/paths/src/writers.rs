@@ -17,7 +17,6 @@ struct Listed {
     draft: u64,
     /// Whether it is left to MPI, so that no record of the job has it.
     is_guarded: bool,
-    has_given_room: bool,
 }
 
 fn writers() -> MutexGuard<'static, BTreeMap<u64, Listed>> {
@@ -32,10 +31,7 @@ pub struct Writer(u64);
 impl Writer {
     pub fn list(place: &Place, job: u64, draft: u64, is_guarded: bool) -> Self {
         let number = random();
-        writers().insert(
-            number,
-            Listed { place: place.clone(), job, draft, is_guarded, has_given_room: false },
-        );
+        writers().insert(number, Listed { place: place.clone(), job, draft, is_guarded });
         Self(number)
     }
 }
@@ -49,18 +45,6 @@ impl Drop for Writer {
 /// The files that this process is writing, each with the job.
 pub fn all() -> Vec<(Place, u64)> {
     writers().values().map(|it| (it.place.clone(), it.job)).collect()
-}
-
-/// Those of them that are left to MPI, and are `wanted` for their copies' room. Each handle is given only once.
-pub fn take_guarded(wanted: impl Fn(&Place) -> bool) -> Vec<(Place, u64)> {
-    let mut writers = writers();
-    let found =
-        writers.values_mut().filter(|it| it.is_guarded && !it.has_given_room && wanted(&it.place));
-    let take = |it: &mut Listed| {
-        it.has_given_room = true;
-        (it.place.clone(), it.job)
-    };
-    found.map(take).collect()
 }
 
 /// A file from each directory in which this process is writing.

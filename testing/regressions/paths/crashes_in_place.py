@@ -1,6 +1,6 @@
 """Saves in place that end well or are cut short, for the scripts of this folder."""
 from in_place import move_copy_back
-from rig import MiB, Mpi, folder, require, runs, small_disk
+from rig import Mpi, folder, require, runs
 
 TOGETHER = "01/open,0,pair,w,rst 01/resize,0,0 01/write,0,a,0,8", "01/close,0"
 APART = "01/open,0,self,wc,rst barrier 0/put,0,a,0,8 0/close,0 barrier 1/put,0,a,8,4", "1/put,0,a,12,4 1/close,0"
@@ -8,14 +8,6 @@ APART = "01/open,0,self,wc,rst barrier 0/put,0,a,0,8 0/close,0 barrier 1/put,0,a
 
 def usual():
     return folder(rst=b"o" * 16)
-
-
-def full(is_linked=False):
-    where = small_disk("6m")
-    (where / "rst").write_bytes(b"o" * 4 * MiB)
-    if is_linked:
-        (where / "latest").hardlink_to(where / "rst")
-    return where
 
 
 def save(where, faults, steps):

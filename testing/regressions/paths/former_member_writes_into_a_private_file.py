@@ -20,10 +20,11 @@ for case, maker, mode, group in [("g-w", OWNER, 0o2755, GROUP), ("+t", OWNER, 0o
     (gates / "gate").touch()
     job.wait()
     if maker == MEMBER:
-        # Sheaf need not make a draft in another user's directory.
+        # Sheaf keeps nothing in another user's directory, and so refuses the open.
         may_not_fire(f"open 0 {gates}/gate sheaf-incomplete/rst.*")
     is_protected = (gates / "gate.ready").exists() and "is left to MPI" not in job.err
-    is_saved = job.is_clean and runs(shared / "rst") == "a4" and (is_protected or maker == MEMBER)
-    if (home / "profile").read_text() != "mine" or not is_saved:
+    is_saved = job.is_clean and runs(shared / "rst") == "a4" and is_protected
+    is_refused = maker == MEMBER and job.outcomes("open") == ["ERR_ACCESS"] and runs(shared / "rst") == "no file"
+    if (home / "profile").read_text() != "mine" or not (is_saved or is_refused):
         wrong.append(f"{case}: {job}, and the private file holds {(home / 'profile').read_text()!r}")
 verdict(not wrong, "; ".join(wrong) or "the member was kept out")

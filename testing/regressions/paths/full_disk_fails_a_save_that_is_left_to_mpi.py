@@ -1,19 +1,20 @@
 #!/usr/bin/python3
-"""A save that is left to MPI must fit wherever it would without Sheaf. This one overwrites a file, and needs no room, but the disk fills
-meanwhile."""
+"""A save that is left to MPI needs no more room once it has its copy. This one overwrites a file, and the disk fills after its
+first write."""
 from rig import HERE, Mpi, require, runs, shim, small_disk, verdict
 
 SIZE = 10 << 20
 WRITE, FILL = f"write,0,a,0,{SIZE // 2}", "barrier 0/sh,cat</dev/zero>fill||true barrier"
+REST = f"put,0,a,{SIZE // 2},{SIZE // 2}"
 NAMELESS = [shim(HERE.parent / "stored/without_a_name_service.c")]
 CASES = {
-    "before the write": (f"open,0,world,w,rst {FILL} {WRITE} close,0", []),
-    "before the closes": (f"open,0,self,w,rst 0/{WRITE} 1/put,0,a,{SIZE // 2},{SIZE // 2} {FILL} close,0", NAMELESS),
+    "before the second write": (f"open,0,self,w,rst put,0,b,0,8 {FILL} 0/{WRITE} 1/{REST} close,0", NAMELESS),
+    "before the closes": (f"open,0,self,w,rst 0/{WRITE} 1/{REST} {FILL} close,0", NAMELESS),
 }
 
 
 def trouble(steps, preload, sheaf):
-    where = small_disk("16m")
+    where = small_disk("26m")
     (where / "rst").write_bytes(b"o" * SIZE)
     job = Mpi("ompio", 2, where, steps, sheaf, preload=preload).wait(200)
     restart = Mpi("ompio", 1, where, "open,0,world,r,rst close,0", sheaf).wait(200)

@@ -28,7 +28,8 @@ for maker in (OWNER, MEMBER):
     (gates / "written").touch()
     job = start(sticky, gates).wait()
     due = "1 file committed" if maker == OWNER else "sheaf-incomplete is another user's"
-    if not job.is_clean or runs(sticky / "rst") != "a8" or due not in job.err:
+    outcome = (True, "a8") if maker == OWNER else (False, "o1l1d1")
+    if (job.is_clean, runs(sticky / "rst")) != outcome or due not in job.err:
         wrong.append(f"with a directory of user {maker}, the job ended with {job}, and said {job.notices[:1]}")
 
 for owner in (OWNER, MEMBER):

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""Promises 47 and 50: a program that is right under its own MPI is right under SHEAF_PATHS. A model that uses HDF5's subfiling driver has
-saved without Sheaf, and saves again with it. It must restart from that, and be able to make a new file. SUBFILING_HDF5 names where HDF5
+"""Promise 48. A model that uses HDF5's subfiling driver has saved without Sheaf. Nothing can protect such a file, so under SHEAF_PATHS
+its saves must be refused, and it must still restart from the last one. SUBFILING_HDF5 names where HDF5
 1.14 is installed, built for Open MPI with -DHDF5_ENABLE_SUBFILING_VFD=ON. CONTROL=1 uses the MPI-IO driver."""
 from every_store import Paths
 from steps import HERE, Launch, Plain, compiled, fixture, require, verdict
@@ -20,4 +20,4 @@ plain = [outcome(Plain, "old.h5", value) for value in (1, 2, 0)]
 require(plain == ["succeeds", "succeeds", "2"], f"without Sheaf: {plain}")
 found = {"save": outcome(paths, "old.h5", 3), "restart": outcome(paths, "old.h5", 0), "restart without Sheaf": outcome(Plain, "old.h5", 0),
          "new file": outcome(paths, "new.h5", 1)}
-verdict(list(found.values()) == ["succeeds", "3", "3", "succeeds"], found)
+verdict(list(found.values()) == ["fails", "2", "2", "fails"], found)

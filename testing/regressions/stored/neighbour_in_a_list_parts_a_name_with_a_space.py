@@ -1,11 +1,11 @@
 #!/usr/bin/python3
-"""Promise 106 and docs/settings.md: in SHEAF_FILES, `ocean *.rst` is one pattern. That must hold after another pattern too, or ice.rst
+"""Promise 106 and docs/settings.md: in SHEAF_FILES, `ocean\\ *.rst` is one pattern. That must hold after another pattern too, or ice.rst
 is taken from its path. With CONTROL=1 the two patterns change places."""
 import os
 
 from steps import KIT, Folder, Launch, compiled, require, verdict
 
-ITEMS = ["ocean *.rst", "*.nc"] if os.environ.get("CONTROL") == "1" else ["*.nc", "ocean *.rst"]
+ITEMS = [r"ocean\ *.rst", "*.nc"] if os.environ.get("CONTROL") == "1" else ["*.nc", r"ocean\ *.rst"]
 program, wrong = compiled(KIT / "mpi_steps.c", cc="mpicc.mpich"), []
 for names in ", ".join(ITEMS), ":".join(ITEMS):
     for name, is_stored in ("ice.rst", False), ("ocean 1.rst", True):

@@ -28,7 +28,6 @@ for names in [NAME, "*.nc, wrfrst_*", "wrfrst_*\r"]:
     file.unlink(missing_ok=True)
     folder.sheaf("rm", NAME)
 
-for setting, warning in ({"SHEAF_PATH": folder.dir}, "ignoring SHEAF_PATH,"), ({"SHEAF_FILES": "run/wrf*"}, "ignoring run/wrf"):
-    if take(folder, ["barrier world"], **setting).err().count(warning) != 1:
-        wrong.append(f"no single warning of {setting}")
+if take(folder, ["barrier world"], SHEAF_PATH=folder.dir).err().count("ignoring SHEAF_PATH,") != 1:
+    wrong.append("no single warning of SHEAF_PATH")
 verdict(not wrong, "; ".join(wrong) or "every spelling protects the file")
