@@ -101,7 +101,9 @@ typedef struct {
     uint64_t shape[SHEAF_MAX_AXES];                        /* of the whole array */
     uint64_t start[SHEAF_MAX_AXES], count[SHEAF_MAX_AXES]; /* from 0; unused if replicated */
     uint64_t halo_before[SHEAF_MAX_AXES], halo_after[SHEAF_MAX_AXES];
-    const char *refusal; /* for bindings: if not NULL, the call fails on all ranks with this text */
+    /* For bindings. If not NULL, the call fails on all ranks with this text. It is SHEAF_INVALID,
+     * unless `type` is -SHEAF_NO_MEMORY. */
+    const char *refusal;
 } sheaf_array;
 
 /* Saves a checkpoint of arrays, with their names, types and shapes, as sheaf_write_all does pieces.
@@ -124,17 +126,6 @@ int sheaf_save(sheaf_job *job, const char *file, uint64_t checkpoint, const shea
  * during the load, the next is loaded. If that does not fit, or there is none, all get SHEAF_EXPIRED. */
 int sheaf_load(sheaf_job *job, const char *file, uint64_t *checkpoint, const sheaf_array *arrays,
                size_t count);
-
-/* For bindings whose variables can move. 0 if the block is empty, in static memory or on this
- * thread's stack. Otherwise a hash of its bytes. They need not be mapped any more, but no other
- * thread may free them meanwhile. */
-uint64_t sheaf_memory_mark(const sheaf_array *array);
-
-/* For the same bindings. Whether an address is in a live frame of this thread's stack. */
-int sheaf_is_on_stack(const void *address);
-
-/* For the same bindings. The index of an array whose memory this thread has freed, or else `count`. */
-size_t sheaf_find_freed(const sheaf_array *arrays, size_t count);
 
 /* What a save in the background reads from. */
 enum {

@@ -5,6 +5,16 @@ That build and the changes named here were steps on the way to 2622b70, and are 
 Most of the folder's checks were then [made strict again](folder-directories.md), and the end of [review 7](review-7.md) says which. The disks of `crawling` still
 take their calls in order.
 
+## Fortran's copies
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `fortran_loads_into_a_freed_copy` | it asked that saves of a temporary be refused. They must now succeed, and hold the cells. A load must be refused unless the model keeps the cells, which it then checks | another rule |
+| `moving` in `interface.f90` | likewise for a variable that `add_fields` frees, and for a local one. A layout that was kept from an earlier call is refused in other words | another rule |
+| `every_type` and `metadata` in `interface.f90` | each added one static variable under two names, which is now refused. The second name has a variable of its own | the same checks |
+| `components` in `interface.f90` | `cells(2:2)%q` has one cell, and flang takes it for contiguous. gfortran must still refuse it, and other compilers `cells(2:3)%q` | the same under gfortran |
+| `test_installed.py` | the functions that only the Fortran module calls are declared there, and not in the header | the same |
+
 ## Weaker, and not justified
 
 **A draft may get `SHEAF_CORRUPT` if any checkpoint of its file was ever damaged** (`has_damage`, in `check/history/directories.rs`). Promise 10: damage

@@ -1,29 +1,35 @@
 ! Sheaf for Fortran: a thin layer on sheaf.h, which says what each call promises.
 !
-! A layout remembers where its variables are, so they must have the TARGET attribute. A mistake in a
-! layout is kept until the next collective call, which then fails on all ranks alike.
+! An assignment may move a variable, a compiler may pass a temporary copy of one, and a model may use one
+! work array for many fields. So a variable is touched only when it is known to be what the model means:
 !
-! A plain assignment may move a variable that is on the heap. What is on the stack may be a compiler's
-! copy, or end with its procedure. The layout can follow neither. So only a static address is kept, and
-! any other is taken within the call that uses it, by a procedure that the call is given.
+! - `sheaf_lend` names it in the call's own statement, and nothing is copied.
+! - `add` within `add_fields` copies it at once. A load runs `add_fields` three times: to learn the
+!   blocks, to hand their cells over, and to see that the model has kept them.
+! - `add` anywhere else takes only a static variable, whose cells no other such entry shares.
 !
-! Models compile this file with their own flags. For -fno-automatic, a procedure that needs fresh
-! variables is RECURSIVE. For -fno-realloc-lhs, nothing is allocated by an assignment.
+! A mistake in a layout is kept until the next collective call, which then fails on all ranks alike.
+!
+! Models compile this one file with their own compilers and flags. For -fno-automatic, a procedure that
+! needs fresh variables is RECURSIVE. For -fno-realloc-lhs, nothing is allocated by an assignment.
 module sheaf
   use, intrinsic :: iso_c_binding
+  use, intrinsic :: iso_fortran_env, only: compiler_version
   implicit none
   private
   public :: sheaf_join, sheaf_join_as, sheaf_leave, sheaf_rank, sheaf_size, sheaf_last_error
-  public :: sheaf_save, sheaf_load, sheaf_begin_save, sheaf_test, sheaf_wait
+  public :: sheaf_save, sheaf_load, sheaf_begin_save, sheaf_test, sheaf_wait, sheaf_lend
   public :: sheaf_write_all, sheaf_read_all, sheaf_get_attribute, sheaf_get_dimension
 
   integer, parameter, public :: SHEAF_OK = 0, SHEAF_INVALID = 1, SHEAF_NOT_COMMITTED = 2, &
     SHEAF_EXPIRED = 3, SHEAF_PEER_LOST = 4, SHEAF_UNAVAILABLE = 5, SHEAF_NO_SPACE = 6, &
     SHEAF_CORRUPT = 7, SHEAF_CONFLICT = 8, SHEAF_DENIED = 9, SHEAF_NO_MEMORY = 10
 
-  integer, parameter :: MAX_AXES = 8, ORDER_C = 0, ORDER_FORTRAN = 1
-  integer, parameter :: INT32 = 3, INT64 = 4, FLOAT32 = 9, FLOAT64 = 10
-  integer, parameter :: COMPLEX64 = 11, COMPLEX128 = 12, UTF8 = 100
+  integer, parameter :: MAX_AXES = 8, MAX_RANK = 15, ORDER_C = 0, ORDER_FORTRAN = 1
+  integer, parameter :: INT8 = 1, INT16 = 2, INT32 = 3, INT64 = 4, FLOAT32 = 9, FLOAT64 = 10
+  integer, parameter :: COMPLEX64 = 11, COMPLEX128 = 12, CHARS = 13, BOOL = 14, UTF8 = 100
+  ! The library refuses a longer name, so one that has been cut to this length is refused too.
+  integer, parameter :: NAME_ROOM = 256
 
   type, public :: sheaf_job
     private
@@ -62,6 +68,15 @@ module sheaf
     integer(c_size_t) :: attribute_count = 0
   end type
 
+  ! Where the cells of a variable lie. crates/sheaf/src/cells.rs describes the components.
+  type, bind(c) :: cells
+    integer(c_intptr_t) :: first = 0
+    integer(c_size_t) :: width = 0
+    integer(c_int64_t) :: truth = 0
+    integer(c_size_t) :: axes = 0, extents(MAX_RANK) = 0
+    integer(c_intptr_t) :: strides(MAX_RANK) = 0
+  end type
+
   ! What a c_metadata points at.
   type :: metadata_lists
     type(c_dimensions), allocatable :: dimensions(:)
@@ -73,16 +88,34 @@ module sheaf
     character(kind=c_char, len=:), allocatable :: text
   end type
 
-  ! The mark of memory that never moves.
-  integer(c_int64_t), parameter :: FIXED = 0
+  ! A variable, as `sheaf_lend` or `add` is given it. No program can declare one, so none outlasts its
+  ! statement. It has no allocatable component, which gfortran would leak in an array constructor.
+  type :: loan
+    ! In Fortran's order. The length of a text is its first axis.
+    type(sheaf_array) :: array
+    ! The bytes of a cell in memory.
+    integer(c_size_t) :: width = 0
+    logical :: has_dimensions = .false.
+    character(len=NAME_ROOM) :: name, dimensions(MAX_AXES)
+    character(len=80) :: refusal = "is not allocated"
+  end type
+
+  ! How a variable has come into a layout.
+  integer, parameter :: ADDED_ONCE = 1, COPIED = 2, LENT_TO_CALL = 3
 
   type :: variable
+    ! These two are as in its loan.
     type(sheaf_array) :: array
-    ! From sheaf_memory_mark, when it was added.
-    integer(c_int64_t) :: mark = FIXED
-    ! Where the stack ended then.
-    integer(c_intptr_t) :: stack_end = 0
-    logical :: is_on_stack = .false., has_served = .false.
+    integer(c_size_t) :: width = 0
+    integer :: origin = ADDED_ONCE
+    ! The next variable in its bucket, or 0.
+    integer :: next = 0
+    ! Its cells without the halo, if the call has a copy of them, and the number of that call.
+    type(c_ptr) :: copy = c_null_ptr
+    integer(c_int64_t) :: call_number = 0
+    logical :: is_in_c_order = .false., has_served = .false.
+    ! Whether the last run of a load's `add_fields` found other values in it than those loaded.
+    logical :: was_reset = .false.
     character(kind=c_char, len=:), allocatable :: name, refusal
     type(held_text), allocatable :: dimensions(:)
   end type
@@ -98,11 +131,19 @@ module sheaf
   type, public :: sheaf_layout
     ! A variable that is added while this is set is stored in C order, with its axes reversed.
     logical :: c_order = .false.
+    ! Only the first `length` are in use.
     type(variable), allocatable, private :: variables(:)
+    integer, private :: length = 0
+    ! A hash table, by name and start. Each bucket has the first of a chain of variables, or 0.
+    integer, allocatable, private :: buckets(:)
     type(attribute), allocatable, private :: attributes(:)
+    ! The array_call whose `add_fields` has been given this layout. A copy that the model keeps is at
+    ! another address than `home`, and belongs to no call.
+    type(c_ptr), private :: current_call = c_null_ptr
+    integer(c_intptr_t), private :: home = 0
   contains
-    procedure, private :: add_int32, add_int64, add_float32, add_float64
-    procedure, private :: add_complex64, add_complex128
+    procedure, private :: add_int8, add_int16, add_int32, add_int64, add_float32, add_float64
+    procedure, private :: add_complex64, add_complex128, add_logical, add_bool, add_text
     ! call layout%add(name, data [, shape, start] [, halo] [, halo_after] [, dimensions])
     !
     ! `data` is a block, whose first cell inside the halo has the index `start`, counted from 1, in
@@ -111,7 +152,8 @@ module sheaf
     ! `dimensions` has a name for each axis.
     !
     ! Only the `add_fields` of a call may add a variable that is on the heap or the stack.
-    generic :: add => add_int32, add_int64, add_float32, add_float64, add_complex64, add_complex128
+    generic :: add => add_int8, add_int16, add_int32, add_int64, add_float32, add_float64, &
+      add_complex64, add_complex128, add_logical, add_bool, add_text
     procedure, private :: set_text, set_int32, set_int64, set_float32, set_float64
     ! call layout%set_attribute(name, value [, array])
     !
@@ -128,6 +170,14 @@ module sheaf
     module procedure get_text, get_int64, get_float64
   end interface
 
+  ! call sheaf_save(..., lent=[sheaf_lend(name, data, ...), ...])
+  !
+  ! Names a variable for one save, begin or load, with the arguments of `add`, and does not copy it.
+  interface sheaf_lend
+    module procedure lend_int8, lend_int16, lend_int32, lend_int64, lend_float32, lend_float64
+    module procedure lend_complex64, lend_complex128, lend_logical, lend_bool, lend_text
+  end interface
+
   abstract interface
     ! The `add_fields` of a save or a load. It adds to a copy of the layout, which lasts for that call.
     subroutine adding(layout)
@@ -139,25 +189,32 @@ module sheaf
       import
       type(c_ptr), value :: job
     end function
-
-    ! These are write_packed, and from_packed or to_packed, without CONTIGUOUS.
-    integer(c_int) function writing(job, file, checkpoint, file_size, pieces, count, buffer) bind(c)
-      import
-      type(c_ptr), value :: job
-      character(kind=c_char), intent(in) :: file(*)
-      integer(c_int64_t), value :: checkpoint, file_size
-      type(sheaf_piece), intent(in) :: pieces(*)
-      integer(c_size_t), value :: count
-      type(*), intent(in), target :: buffer(..)
-    end function
-
-    subroutine copying(value, bytes, length) bind(c)
-      import
-      type(*), target :: value(..)
-      integer(c_size_t), value :: length
-      integer(c_int8_t) :: bytes(length)
-    end subroutine
   end interface
+
+  ! What a run of `add_fields` does with each variable.
+  integer, parameter :: TAKING = 1, MEASURING = 2, GIVING = 3, CHECKING = 4
+
+  ! One save or load of arrays.
+  type :: array_call
+    type(c_ptr) :: job = c_null_ptr
+    integer(c_int64_t) :: number = 0
+    procedure(adding), pointer, nopass :: add_fields => null()
+    integer :: run = TAKING
+    ! The adds of the current run so far.
+    integer :: adds = 0
+    ! For each add of the first run, its variable in `layout`.
+    integer, allocatable :: added(:)
+    type(sheaf_layout) :: layout
+    ! These point into `layout`.
+    type(sheaf_array), allocatable :: arrays(:)
+    type(metadata_lists) :: lists
+    type(c_metadata) :: metadata
+    ! Why a load's copies could not be handed over.
+    character(kind=c_char, len=:), allocatable :: failure
+  end type
+
+  integer(c_int64_t), save :: calls_so_far = 0
+
   procedure(of_job), bind(c, name="sheaf_leave") :: c_leave
   procedure(of_job), bind(c, name="sheaf_rank") :: c_rank
   procedure(of_job), bind(c, name="sheaf_size") :: c_size
@@ -250,11 +307,13 @@ module sheaf
       type(c_ptr), value :: buffer
     end function
 
-    ! gfortran's own IS_CONTIGUOUS counts a stride in whole cells, and so overlooks a gap that is
-    ! smaller than a cell. This counts bytes. `data` must be an array whose type the caller knows.
-    integer(c_int) function c_is_contiguous(data) bind(c, name="CFI_is_contiguous")
+    type(c_ptr) function c_last_error() bind(c, name="sheaf_last_error")
       import
-      type(*), intent(in) :: data(..)
+    end function
+
+    integer(c_size_t) function strlen(text) bind(c)
+      import
+      type(c_ptr), value :: text
     end function
 
     subroutine copy_descriptor(words, data, bytes) bind(c, name="memcpy")
@@ -264,29 +323,83 @@ module sheaf
       integer(c_size_t), value :: bytes
     end subroutine
 
-    integer(c_int64_t) function c_memory_mark(array) bind(c, name="sheaf_memory_mark")
+    ! From the compiler's own ISO_Fortran_binding.h. Only it knows how its descriptors are laid out.
+    type(c_ptr) function cfi_address(descriptor, subscripts) bind(c, name="CFI_address")
       import
-      type(sheaf_array) :: array
+      type(c_ptr), value :: descriptor, subscripts
+    end function
+  end interface
+
+  ! crates/sheaf/src/ffi/fortran.rs describes these.
+  interface
+    integer(c_int) function c_locate(data, address_of, found) bind(c, name="sheaf_fortran_locate")
+      import
+      type(*), intent(in), target :: data(..)
+      type(c_funptr), value :: address_of
+      type(cells), intent(inout) :: found
     end function
 
-    integer(c_int) function c_is_on_stack(place) bind(c, name="sheaf_is_on_stack")
+    integer(c_int) function c_is_static(place) bind(c, name="sheaf_fortran_is_static")
       import
       type(c_ptr), value :: place
     end function
 
-    integer(c_size_t) function c_find_freed(arrays, count) bind(c, name="sheaf_find_freed")
+    subroutine c_pack(from, packed, bytes) bind(c, name="sheaf_fortran_pack")
       import
-      type(sheaf_array) :: arrays(*)
+      type(cells) :: from
+      type(c_ptr), value :: packed
+      integer(c_size_t), value :: bytes
+    end subroutine
+
+    integer(c_int) function c_unpack(to, packed, bytes) bind(c, name="sheaf_fortran_unpack")
+      import
+      type(cells) :: to
+      type(c_ptr), value :: packed
+      integer(c_size_t), value :: bytes
+    end function
+
+    integer(c_int) function c_find_sharing(all, needs_own, count, pair) &
+        bind(c, name="sheaf_fortran_find_sharing")
+      import
+      type(cells), intent(in) :: all(*)
+      integer(c_int), intent(in) :: needs_own(*)
       integer(c_size_t), value :: count
+      integer(c_size_t), intent(inout) :: pair(2)
     end function
 
-    type(c_ptr) function c_last_error() bind(c, name="sheaf_last_error")
+    subroutine c_begin_call(job) bind(c, name="sheaf_fortran_begin_call")
       import
+      type(c_ptr), value :: job
+    end subroutine
+
+    type(c_ptr) function c_reserve(job, bytes) bind(c, name="sheaf_fortran_reserve")
+      import
+      type(c_ptr), value :: job
+      integer(c_size_t), value :: bytes
     end function
 
-    integer(c_size_t) function strlen(text) bind(c)
+    subroutine c_deliver_by(job, deliver, context) bind(c, name="sheaf_fortran_deliver_by")
       import
-      type(c_ptr), value :: text
+      type(c_ptr), value :: job, context
+      type(c_funptr), value :: deliver
+    end subroutine
+
+    subroutine c_end_call(job, has_begun) bind(c, name="sheaf_fortran_end_call")
+      import
+      type(c_ptr), value :: job
+      integer(c_int), value :: has_begun
+    end subroutine
+
+    subroutine c_keep_failure(job, status, why) bind(c, name="sheaf_fortran_keep_failure")
+      import
+      type(c_ptr), value :: job, why
+      integer(c_int), value :: status
+    end subroutine
+
+    integer(c_int) function c_fail(status, why) bind(c, name="sheaf_fortran_fail")
+      import
+      integer(c_int), value :: status
+      character(kind=c_char), intent(in) :: why(*)
     end function
   end interface
 
@@ -307,6 +420,7 @@ contains
     status = c_join_as(c_text(name), int(rank, c_int), int(size, c_int), job%handle)
   end subroutine
 
+  ! Its status is that of a save in the background which has failed, if nobody has been told.
   subroutine sheaf_leave(job, status)
     type(sheaf_job), intent(inout) :: job
     integer, intent(out) :: status
@@ -333,43 +447,59 @@ contains
     call put(sheaf_last_error, transfer(letters, repeat(" ", size(letters))))
   end function
 
-  recursive subroutine sheaf_save(job, file, checkpoint, layout, status, add_fields)
+  ! In every call, `checkpoint` is an integer of 32 or 64 bits.
+  recursive subroutine sheaf_save(job, file, checkpoint, layout, status, add_fields, lent)
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: file
-    integer(c_int64_t), intent(in) :: checkpoint
+    class(*), intent(in), target :: checkpoint
     type(sheaf_layout), target :: layout
     integer, intent(out) :: status
     procedure(adding), optional :: add_fields
-    type(sheaf_layout), target :: of_call
-    type(sheaf_array), allocatable :: arrays(:)
-    type(metadata_lists), target :: lists
-    type(c_metadata) :: metadata
-    call serve(layout, of_call, arrays, add_fields)
-    call describe(of_call, lists, metadata)
-    status = c_save(job%handle, c_text(file), checkpoint, arrays, length(of_call), metadata)
+    type(loan), intent(in), optional :: lent(:)
+    type(array_call), target :: this
+    call prepare(this, job, layout, TAKING, add_fields, lent)
+    call list(this)
+    status = c_save(job%handle, c_text(file), number_in(checkpoint), this%arrays, &
+      size(this%arrays, kind=c_size_t), this%metadata)
+    call c_end_call(job%handle, has_begun=0_c_int)
   end subroutine
 
-  ! The variables may change as soon as this returns, unless `snapshot` is false. Then they must
-  ! stay as they are until the save has ended. Its status comes from sheaf_wait.
-  recursive subroutine sheaf_begin_save(job, file, checkpoint, layout, snapshot, add_fields)
+  ! The variables may change as soon as this returns. But if `snapshot` is false, those that were added
+  ! once must stay as they are until the save has ended. Its outcome comes from sheaf_wait.
+  !
+  ! `status` is the failure of an earlier save for which nobody has waited. This save has begun all the
+  ! same. Without `status`, that failure is kept for the next begin or for sheaf_leave.
+  recursive subroutine sheaf_begin_save(job, file, checkpoint, layout, snapshot, add_fields, lent, status)
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: file
-    integer(c_int64_t), intent(in) :: checkpoint
+    class(*), intent(in), target :: checkpoint
     type(sheaf_layout), target :: layout
     logical, intent(in), optional :: snapshot
-    integer(c_int) :: mode, ignored
     procedure(adding), optional :: add_fields
-    type(sheaf_layout), target :: of_call
-    type(sheaf_array), allocatable :: arrays(:)
-    type(metadata_lists), target :: lists
-    type(c_metadata) :: metadata
-    call serve(layout, of_call, arrays, add_fields)
-    call describe(of_call, lists, metadata)
-    mode = 1
-    if (present(snapshot)) mode = merge(1, 0, snapshot)
-    ! Beginning fails only if there is no job, and sheaf_wait then reports that.
-    ignored = c_begin_save(job%handle, c_text(file), checkpoint, arrays, length(of_call), &
-      metadata, mode)
+    type(loan), intent(in), optional :: lent(:)
+    integer, intent(out), optional :: status
+    integer(c_int), parameter :: WITHOUT_SNAPSHOT = 0, WITH_SNAPSHOT = 1
+    type(array_call), target :: this
+    integer(c_int) :: mode, earlier
+    integer :: at
+    mode = WITH_SNAPSHOT
+    if (present(snapshot)) mode = merge(WITH_SNAPSHOT, WITHOUT_SNAPSHOT, snapshot)
+
+    call prepare(this, job, layout, TAKING, add_fields, lent)
+    do at = 1, this%layout%length
+      if (mode == WITH_SNAPSHOT .or. this%layout%variables(at)%origin /= LENT_TO_CALL) cycle
+      call refuse(this%layout%variables(at), "is lent only until the begin returns, so that needs a snapshot")
+    end do
+    call list(this)
+    earlier = c_begin_save(job%handle, c_text(file), number_in(checkpoint), this%arrays, &
+      size(this%arrays, kind=c_size_t), this%metadata, mode)
+    call c_end_call(job%handle, has_begun=1_c_int)
+
+    if (present(status)) then
+      status = earlier
+    else if (earlier /= SHEAF_OK) then
+      call c_keep_failure(job%handle, earlier, c_last_error())
+    end if
   end subroutine
 
   ! Whether sheaf_wait would return at once.
@@ -385,105 +515,111 @@ contains
   end subroutine
 
   ! If `checkpoint` is 0, loads the newest and stores its number.
-  recursive subroutine sheaf_load(job, file, checkpoint, layout, status, add_fields)
+  recursive subroutine sheaf_load(job, file, checkpoint, layout, status, add_fields, lent)
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: file
-    integer(c_int64_t), intent(inout) :: checkpoint
+    class(*), intent(inout), target :: checkpoint
     ! With intent(in), a compiler might assume that the layout's variables do not change.
     type(sheaf_layout), target :: layout
     integer, intent(out) :: status
     procedure(adding), optional :: add_fields
-    type(sheaf_layout), target :: of_call
-    type(sheaf_array), allocatable :: arrays(:)
-    call serve(layout, of_call, arrays, add_fields)
-    status = c_load(job%handle, c_text(file), checkpoint, arrays, length(of_call))
+    type(loan), intent(in), optional :: lent(:)
+    type(array_call), target :: this
+    integer(c_int64_t) :: number
+    number = number_in(checkpoint)
+    call prepare(this, job, layout, MEASURING, add_fields, lent)
+    call list(this)
+    status = c_load(job%handle, c_text(file), number, this%arrays, size(this%arrays, kind=c_size_t))
+    call c_end_call(job%handle, has_begun=0_c_int)
+    call store_number(checkpoint, number, status)
   end subroutine
 
-  ! If `buffer` had an assumed size, gfortran would overlook the gaps in a pointer to a component.
   recursive subroutine sheaf_write_all(job, file, checkpoint, file_size, pieces, buffer, status)
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: file
-    integer(c_int64_t), intent(in) :: checkpoint, file_size
+    class(*), intent(in) :: checkpoint
+    integer(c_int64_t), intent(in) :: file_size
     type(sheaf_piece), intent(in) :: pieces(:)
+    ! If it had an assumed size, gfortran would overlook the gaps in a pointer to a component.
     type(*), intent(in), target :: buffer(..)
     integer, intent(out) :: status
-    procedure(writing), pointer :: write_any
-    ! An empty section such as t(7:5, :) has a negative extent, on which gfortran's packing crashes.
-    if (size(buffer, kind=c_size_t) <= 0 .or. has_no_gaps(buffer)) then
-      status = c_write_all(job%handle, c_text(file), checkpoint, file_size, pieces, &
-        size(pieces, kind=c_size_t), c_loc(buffer))
-      return
-    end if
-    call c_f_procpointer(c_funloc(write_packed), write_any)
-    status = write_any(job%handle, c_text(file), checkpoint, file_size, pieces, &
-      size(pieces, kind=c_size_t), buffer)
+    type(cells) :: found
+    integer(c_int8_t), allocatable, target :: packed(:)
+    type(c_ptr) :: bytes
+    call find_buffer(buffer, pieces, found, packed, bytes)
+    if (allocated(packed)) call c_pack(found, bytes, size(packed, kind=c_size_t))
+    status = c_write_all(job%handle, c_text(file), number_in(checkpoint), file_size, pieces, &
+      size(pieces, kind=c_size_t), bytes)
   end subroutine
 
   recursive subroutine sheaf_read_all(job, file, checkpoint, pieces, buffer, status)
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: file
-    integer(c_int64_t), intent(inout) :: checkpoint
+    class(*), intent(inout) :: checkpoint
     type(sheaf_piece), intent(in) :: pieces(:)
     type(*), intent(inout), target :: buffer(..)
     integer, intent(out) :: status
+    type(cells) :: found
     integer(c_int8_t), allocatable, target :: packed(:)
-    integer(c_size_t) :: bytes
-    type(c_ptr) :: place
-    bytes = sum(pieces%length)
-    place = c_loc(buffer)
-    if (bytes > 0 .and. .not. has_no_gaps(buffer)) then
-      allocate(packed(bytes), stat=status)
-      ! Without a buffer the call fails on all ranks.
-      place = c_null_ptr
-      if (status == 0) place = c_loc(packed)
-    end if
-    status = c_read_all(job%handle, c_text(file), checkpoint, pieces, &
-      size(pieces, kind=c_size_t), place)
-    if (allocated(packed) .and. status == SHEAF_OK) call copy(c_funloc(to_packed), buffer, packed)
+    type(c_ptr) :: bytes
+    integer(c_int64_t) :: number
+    number = number_in(checkpoint)
+    call find_buffer(buffer, pieces, found, packed, bytes)
+    status = c_read_all(job%handle, c_text(file), number, pieces, size(pieces, kind=c_size_t), bytes)
+    if (allocated(packed) .and. status == SHEAF_OK) call unpack_to(found, bytes, size(packed, kind=c_size_t))
+    call store_number(checkpoint, number, status)
   end subroutine
 
-  ! No caller may see a CONTIGUOUS argument. gfortran would pass a name from ASSOCIATE with its gaps,
-  ! and from version 13 on a packed section with its old strides. So these three are called as C would
-  ! call them. They then look at the strides themselves, and make a packed copy if they need one.
+  ! Gives the address of the pieces' `bytes`: that of `buffer`, or of `packed` if `buffer` has gaps.
+  recursive subroutine find_buffer(buffer, pieces, found, packed, bytes)
+    type(*), target :: buffer(..)
+    type(sheaf_piece), intent(in) :: pieces(:)
+    type(cells), intent(out) :: found
+    integer(c_int8_t), allocatable, intent(out), target :: packed(:)
+    type(c_ptr), intent(out) :: bytes
+    logical :: has_no_gaps
+    integer :: failure
+    call locate(buffer, found, has_no_gaps)
+    bytes = transfer(found%first, bytes)
+    if (has_no_gaps) return
+    ! Without a buffer the call fails on all ranks.
+    bytes = c_null_ptr
+    if (sum(pieces%length) <= 0 .or. sum(pieces%length) > packed_bytes(found)) return
+    allocate(packed(sum(pieces%length)), stat=failure)
+    if (failure == 0) bytes = c_loc(packed)
+  end subroutine
 
-  integer(c_int) function write_packed(job, file, checkpoint, file_size, pieces, count, buffer) &
-      bind(c, name="")
-    type(c_ptr), value :: job
-    character(kind=c_char), intent(in) :: file(*)
-    integer(c_int64_t), value :: checkpoint, file_size
-    type(sheaf_piece), intent(in) :: pieces(*)
-    integer(c_size_t), value :: count
-    type(*), intent(in), contiguous, target :: buffer(..)
-    write_packed = c_write_all(job, file, checkpoint, file_size, pieces, count, c_loc(buffer))
+  ! What is no integer gives a number that every call refuses.
+  integer(c_int64_t) function number_in(checkpoint)
+    class(*), intent(in) :: checkpoint
+    number_in = -1
+    select type (checkpoint)
+    type is (integer(c_int32_t))
+      number_in = checkpoint
+    type is (integer(c_int64_t))
+      number_in = checkpoint
+    end select
   end function
 
-  recursive subroutine from_packed(value, bytes, length) bind(c, name="")
-    type(*), intent(in), contiguous, target :: value(..)
-    integer(c_size_t), value :: length
-    integer(c_int8_t), intent(out) :: bytes(length)
-    integer(c_int8_t), pointer :: packed(:)
-    call c_f_pointer(c_loc(value), packed, [length])
-    bytes = packed
+  ! Stores the `number` that a call has found, if its `status` says that it has succeeded.
+  recursive subroutine store_number(checkpoint, number, status)
+    class(*), intent(inout) :: checkpoint
+    integer(c_int64_t), intent(in) :: number
+    integer, intent(inout) :: status
+    if (status /= SHEAF_OK) return
+    select type (checkpoint)
+    type is (integer(c_int32_t))
+      if (number <= huge(checkpoint)) then
+        checkpoint = int(number, c_int32_t)
+      else
+        status = c_fail(int(SHEAF_INVALID, c_int), c_text("the checkpoint's number needs an integer(int64)"))
+      end if
+    type is (integer(c_int64_t))
+      checkpoint = number
+    end select
   end subroutine
 
-  recursive subroutine to_packed(value, bytes, length) bind(c, name="")
-    integer(c_size_t), value :: length
-    integer(c_int8_t), intent(in) :: bytes(length)
-    type(*), intent(inout), contiguous, target :: value(..)
-    integer(c_int8_t), pointer :: packed(:)
-    call c_f_pointer(c_loc(value), packed, [length])
-    packed = bytes
-  end subroutine
-
-  ! Copies between `value` and `bytes`, by one of those two.
-  recursive subroutine copy(direction, value, bytes)
-    type(c_funptr), value :: direction
-    type(*), target :: value(..)
-    integer(c_int8_t) :: bytes(:)
-    procedure(copying), pointer :: copy_any
-    call c_f_procpointer(direction, copy_any)
-    call copy_any(value, bytes, size(bytes, kind=c_size_t))
-  end subroutine
+  ! Attributes and the names of axes.
 
   ! The name of an array's axis, counted from 1, in the checkpoint that the last sheaf_load read.
   recursive subroutine sheaf_get_dimension(job, array, axis, name, status)
@@ -545,17 +681,14 @@ contains
     type(*), intent(inout), target :: value(..)
     integer, intent(out) :: status
     character(len=*), intent(in), optional :: array
-    integer, parameter :: WIDTH = 8
-    integer(c_int64_t), allocatable, target :: found(:)
-    integer(c_int8_t), pointer :: bytes(:)
+    integer(c_int64_t), allocatable, target :: numbers(:)
+    type(cells) :: found
     integer(c_size_t) :: count
-    ! An assumed size is negative.
-    count = max(size(value, kind=c_size_t), 0_c_size_t)
-    allocate(found(count + 1))
-    call get(job, name, type, c_loc(found), count, status, array)
-    if (status /= SHEAF_OK .or. count == 0) return
-    call c_f_pointer(c_loc(found), bytes, [count * WIDTH])
-    call copy(c_funloc(to_packed), value, bytes)
+    call locate(value, found)
+    count = product(found%extents(:found%axes))
+    allocate(numbers(count + 1))
+    call get(job, name, type, c_loc(numbers), count, status, array)
+    if (status == SHEAF_OK) call unpack_to(found, c_loc(numbers), count * found%width)
   end subroutine
 
   subroutine get_int64(job, name, value, status, array)
@@ -576,131 +709,332 @@ contains
     call get_numbers(job, name, FLOAT64, value, status, array)
   end subroutine
 
-  subroutine put(text, value)
-    character(len=:), allocatable, intent(out) :: text
-    character(len=*), intent(in) :: value
-    allocate(character(len=len(value)) :: text)
-    text(:) = value
-  end subroutine
-
-  pure function c_text(text)
-    character(len=*), intent(in) :: text
-    character(kind=c_char, len=len_trim(text) + 1) :: c_text
-    c_text = trim(text) // c_null_char
-  end function
-
-  pure integer(c_size_t) function length(layout)
-    class(sheaf_layout), intent(in) :: layout
-    length = 0
-    if (allocated(layout%variables)) length = size(layout%variables)
-  end function
-
-  ! Makes the layout of one call, and its `arrays`. It takes the addresses of the texts last, because
-  ! copying or growing a layout moves them.
-  recursive subroutine serve(layout, of_call, arrays, add_fields)
-    type(sheaf_layout), target :: layout
-    type(sheaf_layout), intent(out), target :: of_call
-    type(sheaf_array), allocatable, intent(out) :: arrays(:)
-    procedure(adding), optional :: add_fields
-    type(variable), pointer :: listed
-    procedure(run_in_own_frame), pointer :: run
-    type(c_funptr), volatile :: not_inlined
-    integer(c_intptr_t) :: frame
-    integer :: at
-    do at = 1, int(length(layout))
-      listed => layout%variables(at)
-      listed%has_served = .true.
-      if (listed%mark /= FIXED) call refuse(listed, "is on the heap, where it may have moved since " // &
-        "it was added, or on another thread's stack. Add it in a procedure, and give that to each " // &
-        "save or load as add_fields")
-      if (listed%is_on_stack) call refuse(listed, "is on the stack, where it may be a compiler's copy " // &
-        "or have ended since it was added. Give the variable the SAVE attribute, or add it in add_fields")
-    end do
-    of_call = layout
-    ! Under -flto a direct call may be inlined, and its frame would then hold the model's live variables.
-    not_inlined = c_funloc(run_in_own_frame)
-    call c_f_procpointer(not_inlined, run)
-    call run(add_fields, of_call, frame)
-
-    allocate(arrays(length(of_call)))
-    do at = 1, size(arrays)
-      listed => of_call%variables(at)
-      if (.not. listed%has_served) then
-        if (has_gone(listed, frame)) call refuse(listed, "has not outlived add_fields " // &
-          "as it was added: it is a local variable or a compiler's copy, or has been changed")
-      end if
-      arrays(at) = listed%array
-      arrays(at)%name = c_loc(listed%name)
-      if (allocated(listed%refusal)) arrays(at)%refusal = c_loc(listed%refusal)
-    end do
-
-    ! Freed memory may look untouched until the call itself reuses it.
-    at = int(c_find_freed(arrays, length(of_call))) + 1
-    if (at > size(arrays)) return
-    listed => of_call%variables(at)
-    call refuse(listed, "has not outlived add_fields: it is a local variable or a compiler's copy, " // &
-      "and has been freed")
-    arrays(at)%refusal = c_loc(listed%refusal)
-  end subroutine
-
-  ! Runs `add_fields`, and gives an address on the stack below which nothing outlives that.
-  recursive subroutine run_in_own_frame(add_fields, layout, frame)
-    procedure(adding), optional :: add_fields
-    type(sheaf_layout), intent(inout) :: layout
-    integer(c_intptr_t), intent(out) :: frame
-    integer, target :: marker
-    if (present(add_fields)) call add_fields(layout)
-    frame = address(c_loc(marker))
-  end subroutine
-
-  ! Whether a variable is seen not to have outlived the `add_fields` whose caller's `frame` is there.
-  logical function has_gone(listed, frame)
-    type(variable), intent(in) :: listed
-    integer(c_intptr_t), intent(in) :: frame
-    if (listed%mark == FIXED) then
-      has_gone = listed%stack_end <= address(listed%array%data) .and. address(listed%array%data) < frame
-    else
-      has_gone = c_memory_mark(listed%array) /= listed%mark
-    end if
-  end function
-
-  pure integer(c_intptr_t) function address(place)
-    type(c_ptr), intent(in) :: place
-    address = transfer(place, address)
-  end function
-
-  subroutine refuse(listed, why)
-    type(variable), intent(inout) :: listed
-    character(len=*), intent(in) :: why
-    call put(listed%refusal, c_text(why))
-  end subroutine
-
-  ! Puts `new` in the place of an earlier entry for the same variable, or else at the end.
-  recursive subroutine enter(layout, new)
+  recursive subroutine set(layout, name, type, value, array)
     class(sheaf_layout), intent(inout) :: layout
-    type(variable), intent(in) :: new
-    type(variable), allocatable :: longer(:)
+    character(len=*), intent(in) :: name
+    integer, intent(in) :: type
+    type(*), intent(in), target :: value(..)
+    character(len=*), intent(in), optional :: array
+    type(attribute), target :: new
+    type(attribute), allocatable :: longer(:)
+    type(cells) :: found
     integer :: at
-    do at = 1, int(length(layout))
-      if (replaces(new, layout%variables(at))) exit
-    end do
-    if (at > length(layout)) then
-      allocate(longer(at))
-      if (at > 1) longer(:at - 1) = layout%variables
-      call move_alloc(longer, layout%variables)
+
+    call put(new%name, c_text(name))
+    call put(new%array, "")
+    if (present(array)) call put(new%array, c_text(array))
+    new%type = type
+    call locate(value, found)
+    new%count = int(product(found%extents(:found%axes)))
+    if (new%count > 0) then
+      allocate(new%bytes(packed_bytes(found)))
+      call c_pack(found, c_loc(new%bytes), packed_bytes(found))
     end if
-    layout%variables(at) = new
+
+    if (.not. allocated(layout%attributes)) allocate(layout%attributes(0))
+    do at = 1, size(layout%attributes)
+      if (layout%attributes(at)%name == new%name .and. layout%attributes(at)%array == new%array) exit
+    end do
+    if (at > size(layout%attributes)) then
+      allocate(longer(at))
+      longer(:at - 1) = layout%attributes
+      call move_alloc(longer, layout%attributes)
+    end if
+    layout%attributes(at) = new
   end subroutine
 
-  logical function replaces(new, old)
-    type(variable), intent(in) :: new, old
-    replaces = .false.
-    if (new%name /= old%name) return
-    if (any(new%array%start /= old%array%start .or. new%array%count /= old%array%count)) return
-    ! Two variables that are added for one call may load the same cells.
-    replaces = old%has_served .or. .not. c_associated(old%array%data)
-    if (.not. replaces) replaces = c_associated(new%array%data, old%array%data)
+  subroutine set_text(layout, name, value, array)
+    class(sheaf_layout), intent(inout) :: layout
+    character(len=*), intent(in) :: name, value
+    character(len=*), intent(in), optional :: array
+    call set(layout, name, UTF8, transfer(c_text(value), [0_c_int8_t]), array)
+  end subroutine
+
+  subroutine set_int32(layout, name, value, array)
+    class(sheaf_layout), intent(inout) :: layout
+    character(len=*), intent(in) :: name
+    integer(c_int32_t), intent(in), target :: value(..)
+    character(len=*), intent(in), optional :: array
+    call set(layout, name, INT32, value, array)
+  end subroutine
+
+  subroutine set_int64(layout, name, value, array)
+    class(sheaf_layout), intent(inout) :: layout
+    character(len=*), intent(in) :: name
+    integer(c_int64_t), intent(in), target :: value(..)
+    character(len=*), intent(in), optional :: array
+    call set(layout, name, INT64, value, array)
+  end subroutine
+
+  subroutine set_float32(layout, name, value, array)
+    class(sheaf_layout), intent(inout) :: layout
+    character(len=*), intent(in) :: name
+    real(c_float), intent(in), target :: value(..)
+    character(len=*), intent(in), optional :: array
+    call set(layout, name, FLOAT32, value, array)
+  end subroutine
+
+  subroutine set_float64(layout, name, value, array)
+    class(sheaf_layout), intent(inout) :: layout
+    character(len=*), intent(in) :: name
+    real(c_double), intent(in), target :: value(..)
+    character(len=*), intent(in), optional :: array
+    call set(layout, name, FLOAT64, value, array)
+  end subroutine
+
+  ! The steps of a save or a load of arrays.
+
+  ! Makes the layout of the call. `run` is TAKING for a save, and MEASURING for a load.
+  recursive subroutine prepare(this, job, layout, run, add_fields, lent)
+    type(array_call), intent(inout), target :: this
+    type(sheaf_job), intent(in) :: job
+    type(sheaf_layout), intent(inout) :: layout
+    integer, intent(in) :: run
+    procedure(adding), optional :: add_fields
+    type(loan), intent(in), optional :: lent(:)
+    type(variable), pointer :: listed
+    integer :: at, ignored
+    calls_so_far = calls_so_far + 1
+    this%number = calls_so_far
+    this%job = job%handle
+    if (present(add_fields)) this%add_fields => add_fields
+    if (layout%length > 0) layout%variables(:layout%length)%has_served = .true.
+    this%layout = layout
+    allocate(this%added(0))
+
+    call c_begin_call(job%handle)
+    call run_add_fields(this, this%layout, run)
+    call resize(this%added, this%adds)
+    if (present(lent)) then
+      do at = 1, size(lent)
+        call enter(this%layout, lent(at), LENT_TO_CALL, layout%c_order, ignored)
+      end do
+    end if
+
+    do at = 1, this%layout%length
+      listed => this%layout%variables(at)
+      if (listed%origin == COPIED .and. listed%call_number /= this%number) then
+        call refuse(listed, "was added by the add_fields of an earlier call, and has lasted only for that")
+      else if (listed%origin /= COPIED .and. needs_converting(listed)) then
+        call make_copy(this, listed)
+      end if
+    end do
+    call refuse_sharing(this%layout, is_load=run == MEASURING)
+    if (run == MEASURING .and. has_copies(this)) call c_deliver_by(job%handle, c_funloc(deliver), c_loc(this))
+  end subroutine
+
+  logical function has_copies(this)
+    type(array_call), intent(in) :: this
+    has_copies = this%layout%length > 0
+    if (has_copies) has_copies = any(this%layout%variables(:this%layout%length)%call_number == this%number)
   end function
+
+  recursive subroutine run_add_fields(this, layout, run)
+    type(array_call), intent(inout), target :: this
+    type(sheaf_layout), intent(inout), target :: layout
+    integer, intent(in) :: run
+    this%run = run
+    this%adds = 0
+    layout%current_call = c_loc(this)
+    layout%home = address(c_loc(layout%home))
+    if (associated(this%add_fields)) call this%add_fields(layout)
+  end subroutine
+
+  ! What `layout%add` does, whatever the type.
+  recursive subroutine add(layout, given)
+    class(sheaf_layout), intent(inout), target :: layout
+    type(loan), intent(in) :: given
+    type(array_call), pointer :: this
+    integer :: at
+    if (layout%home /= address(c_loc(layout%home))) then
+      call enter(layout, given, ADDED_ONCE, layout%c_order, at)
+      if (given%refusal /= "" .or. .not. c_associated(given%array%data)) return
+      if (c_is_static(given%array%data) /= 0) return
+      call refuse(layout%variables(at), "is on the heap or a stack, where it may have moved or ended " // &
+        "since it was added. Name it in the call with sheaf_lend, add it in add_fields, or make it " // &
+        "static with the SAVE attribute")
+      return
+    end if
+
+    call c_f_pointer(layout%current_call, this)
+    this%adds = this%adds + 1
+    if (this%run == GIVING .or. this%run == CHECKING) then
+      call hand_over(this, given)
+      return
+    end if
+    call enter(layout, given, COPIED, layout%c_order, at)
+    call make_copy(this, layout%variables(at))
+    if (this%adds > size(this%added)) call resize(this%added, 2 * this%adds)
+    this%added(this%adds) = at
+  end subroutine
+
+  ! Gives a variable a copy, which in a save holds its cells as they are now.
+  recursive subroutine make_copy(this, listed)
+    type(array_call), intent(in) :: this
+    type(variable), intent(inout) :: listed
+    type(cells) :: own
+    listed%call_number = this%number
+    if (allocated(listed%refusal)) return
+    own = cells_of(listed)
+    if (packed_bytes(own) == 0) return
+    listed%copy = c_reserve(this%job, packed_bytes(own))
+    if (.not. c_associated(listed%copy)) then
+      listed%array%type = -SHEAF_NO_MEMORY
+      call refuse(listed, "finds no memory for its copy. sheaf_lend needs none, except for a default logical")
+    else if (this%run == TAKING) then
+      call c_pack(own, listed%copy, packed_bytes(own))
+    end if
+  end subroutine
+
+  ! The library calls this when a load has filled the copies. It gives null, or why the load must fail.
+  recursive function deliver(context) result(failure) bind(c, name="")
+    type(c_ptr), value :: context
+    type(c_ptr) :: failure
+    type(array_call), pointer :: this
+    type(sheaf_layout), target :: visitor
+    type(variable), pointer :: listed
+    integer :: run, at
+    call c_f_pointer(context, this)
+    do run = GIVING, CHECKING
+      if (size(this%added) == 0 .or. allocated(this%failure)) exit
+      call run_add_fields(this, visitor, run)
+      if (this%adds /= size(this%added)) call fail(this, "its add_fields adds other variables in each run of a load")
+    end do
+    call check_resets(this)
+
+    do at = 1, this%layout%length
+      listed => this%layout%variables(at)
+      if (listed%origin == COPIED .or. .not. c_associated(listed%copy)) cycle
+      call unpack_to(cells_of(listed), listed%copy, packed_bytes(cells_of(listed)))
+    end do
+    failure = c_null_ptr
+    if (allocated(this%failure)) failure = c_loc(this%failure)
+  end function
+
+  ! Gives the variable of a later run the cells that were loaded for the same add of the first.
+  recursive subroutine hand_over(this, given)
+    type(array_call), intent(inout), target :: this
+    type(loan), intent(in) :: given
+    type(variable), pointer :: listed
+    type(cells) :: own
+    if (this%adds > size(this%added) .or. allocated(this%failure)) return
+    listed => null()
+    if (this%added(this%adds) <= this%layout%length) listed => this%layout%variables(this%added(this%adds))
+    if (.not. is_alike(listed, given)) then
+      call fail(this, "its array " // trim(given%name) // " is not added alike in each run of add_fields")
+      return
+    end if
+    listed%array = given%array
+    if (.not. c_associated(listed%copy)) return
+    own = cells_of(listed)
+    listed%was_reset = c_unpack(own, listed%copy, packed_bytes(own)) /= 0
+  end subroutine
+
+  logical function is_alike(listed, given)
+    type(variable), intent(in), pointer :: listed
+    type(loan), intent(in) :: given
+    is_alike = associated(listed) .and. given%refusal == ""
+    if (.not. is_alike) return
+    is_alike = is_same_block(listed, given) .and. listed%array%type == given%array%type .and. &
+      listed%array%axes == given%array%axes .and. listed%width == given%width
+  end function
+
+  ! A variable that has lost what was loaded is a temporary, or is filled anew by each run. It has been
+  ! given its cells again, and only a static one with memory of its own is sure to keep them now.
+  recursive subroutine check_resets(this)
+    type(array_call), intent(inout), target :: this
+    type(variable), pointer :: variables(:)
+    integer :: at, pair(2), status
+    if (allocated(this%failure)) return
+    variables => this%layout%variables(:this%layout%length)
+    if (.not. any(variables%was_reset)) return
+    call find_sharing(variables, spread(.true., 1, size(variables)), variables%was_reset, pair, status)
+    do at = 1, size(variables)
+      if (.not. variables(at)%was_reset) cycle
+      if (c_is_static(variables(at)%array%data) /= 0 .and. status == SHEAF_OK .and. all(pair /= at)) cycle
+      call fail(this, "its array " // name_of(variables(at)) // " has not kept what was loaded. If " // &
+        "add_fields fills it before the add, then it must copy it back after the add")
+    end do
+  end subroutine
+
+  subroutine fail(this, why)
+    type(array_call), intent(inout) :: this
+    character(len=*), intent(in) :: why
+    if (.not. allocated(this%failure)) call put(this%failure, c_text(why))
+  end subroutine
+
+  ! Two static variables that share memory are one work array, which can hold only the last field that
+  ! passed through it. What is lent is as the model means it, but a load could fill only one of the two.
+  recursive subroutine refuse_sharing(layout, is_load)
+    type(sheaf_layout), intent(inout), target :: layout
+    logical, intent(in) :: is_load
+    type(variable), pointer :: variables(:)
+    logical, allocatable :: is_chosen(:)
+    integer :: pair(2), status
+    if (layout%length < 2) return
+    variables => layout%variables(:layout%length)
+    allocate(is_chosen(size(variables)))
+    is_chosen(:) = variables%origin == ADDED_ONCE .or. (is_load .and. variables%origin == LENT_TO_CALL)
+    if (count(is_chosen) < 2) return
+    call find_sharing(variables, is_chosen, is_chosen, pair, status)
+    if (status /= SHEAF_OK) then
+      variables(1)%array%type = -status
+      call refuse(variables(1), "cannot be compared with the others, for lack of memory")
+    else if (pair(1) /= 0) then
+      call refuse(variables(pair(2)), "shares memory with " // name_of(variables(pair(1))) // &
+        ". Give each a variable of its own, or add them in add_fields, which copies")
+    end if
+  end subroutine
+
+  ! Two of the chosen variables whose saved cells share memory although one `needs_own`, or zeros.
+  recursive subroutine find_sharing(variables, is_chosen, needs_own, pair, status)
+    type(variable), intent(in) :: variables(:)
+    logical, intent(in) :: is_chosen(:), needs_own(:)
+    integer, intent(out) :: pair(2), status
+    type(cells), allocatable :: all_cells(:)
+    integer(c_size_t) :: found(2)
+    integer :: at
+    allocate(all_cells(size(variables)))
+    do at = 1, size(variables)
+      if (is_chosen(at) .and. .not. allocated(variables(at)%refusal)) all_cells(at) = cells_of(variables(at))
+    end do
+    found = 0
+    status = c_find_sharing(all_cells, merge(1_c_int, 0_c_int, needs_own), size(variables, kind=c_size_t), found)
+    pair = int(found)
+  end subroutine
+
+  ! Describes the call to C. This comes last, because a layout's texts move as it grows.
+  recursive subroutine list(this)
+    type(array_call), intent(inout), target :: this
+    type(variable), pointer :: listed
+    integer :: at
+    allocate(this%arrays(this%layout%length))
+    do at = 1, size(this%arrays)
+      listed => this%layout%variables(at)
+      this%arrays(at) = listed%array
+      this%arrays(at)%name = c_loc(listed%name)
+      if (allocated(listed%refusal)) this%arrays(at)%refusal = c_loc(listed%refusal)
+      if (listed%call_number == this%number) then
+        this%arrays(at)%data = listed%copy
+        this%arrays(at)%before = 0
+        this%arrays(at)%after = 0
+      end if
+      if (listed%is_in_c_order) call reverse(this%arrays(at))
+    end do
+    call describe(this%layout, this%lists, this%metadata)
+  end subroutine
+
+  subroutine reverse(array)
+    type(sheaf_array), intent(inout) :: array
+    integer :: axes
+    axes = min(int(array%axes), MAX_AXES)
+    array%order = ORDER_C
+    array%shape(:axes) = array%shape(axes:1:-1)
+    array%start(:axes) = array%start(axes:1:-1)
+    array%count(:axes) = array%count(axes:1:-1)
+    array%before(:axes) = array%before(axes:1:-1)
+    array%after(:axes) = array%after(axes:1:-1)
+  end subroutine
 
   ! Points `metadata` at `lists`, and those at the layout's dimension names and attributes.
   recursive subroutine describe(layout, lists, metadata)
@@ -708,9 +1042,9 @@ contains
     type(metadata_lists), intent(out), target :: lists
     type(c_metadata), intent(out) :: metadata
     integer :: at, axis, named
-    allocate(lists%dimensions(length(layout) + 1))
+    allocate(lists%dimensions(layout%length + 1))
     named = 0
-    do at = 1, int(length(layout))
+    do at = 1, layout%length
       if (.not. allocated(layout%variables(at)%dimensions)) cycle
       named = named + 1
       lists%dimensions(named)%array = c_loc(layout%variables(at)%name)
@@ -733,297 +1067,516 @@ contains
     metadata%attribute_count = size(lists%attributes)
   end subroutine
 
-  ! Copies `count` items of `width` bytes each.
-  recursive subroutine set(layout, name, type, value, count, width, array)
+  ! A layout's variables.
+
+  ! Puts `given` in the place of an earlier entry for the same variable, or else at the end.
+  recursive subroutine enter(layout, given, origin, is_in_c_order, at)
     class(sheaf_layout), intent(inout) :: layout
-    character(len=*), intent(in) :: name
-    integer, intent(in) :: type, count, width
-    type(*), intent(in), target :: value(..)
-    character(len=*), intent(in), optional :: array
-    type(attribute) :: new
-    type(attribute), allocatable :: longer(:)
-    integer :: at
-
-    call put(new%name, c_text(name))
-    call put(new%array, "")
-    if (present(array)) call put(new%array, c_text(array))
-    new%type = type
-    new%count = count
-    if (count > 0) then
-      allocate(new%bytes(count * width))
-      call copy(c_funloc(from_packed), value, new%bytes)
-    end if
-
-    if (.not. allocated(layout%attributes)) allocate(layout%attributes(0))
-    do at = 1, size(layout%attributes)
-      if (layout%attributes(at)%name == new%name .and. layout%attributes(at)%array == new%array) exit
-    end do
-    if (at > size(layout%attributes)) then
-      allocate(longer(at))
-      longer(:at - 1) = layout%attributes
-      call move_alloc(longer, layout%attributes)
-    end if
-    layout%attributes(at) = new
-  end subroutine
-
-  subroutine set_text(layout, name, value, array)
-    class(sheaf_layout), intent(inout) :: layout
-    character(len=*), intent(in) :: name, value
-    character(len=*), intent(in), optional :: array
-    call set(layout, name, UTF8, transfer(c_text(value), [0_c_int8_t]), len_trim(value) + 1, 1, array)
-  end subroutine
-
-  subroutine set_int32(layout, name, value, array)
-    class(sheaf_layout), intent(inout) :: layout
-    character(len=*), intent(in) :: name
-    integer(c_int32_t), intent(in) :: value(..)
-    character(len=*), intent(in), optional :: array
-    call set(layout, name, INT32, value, size(value), 4, array)
-  end subroutine
-
-  subroutine set_int64(layout, name, value, array)
-    class(sheaf_layout), intent(inout) :: layout
-    character(len=*), intent(in) :: name
-    integer(c_int64_t), intent(in) :: value(..)
-    character(len=*), intent(in), optional :: array
-    call set(layout, name, INT64, value, size(value), 8, array)
-  end subroutine
-
-  subroutine set_float32(layout, name, value, array)
-    class(sheaf_layout), intent(inout) :: layout
-    character(len=*), intent(in) :: name
-    real(c_float), intent(in) :: value(..)
-    character(len=*), intent(in), optional :: array
-    call set(layout, name, FLOAT32, value, size(value), 4, array)
-  end subroutine
-
-  subroutine set_float64(layout, name, value, array)
-    class(sheaf_layout), intent(inout) :: layout
-    character(len=*), intent(in) :: name
-    real(c_double), intent(in) :: value(..)
-    character(len=*), intent(in), optional :: array
-    call set(layout, name, FLOAT64, value, size(value), 8, array)
-  end subroutine
-
-  recursive subroutine add(layout, name, type, data, is_dense, lower, upper, shape, start, halo, &
-      halo_after, dimensions)
-    class(sheaf_layout), intent(inout) :: layout
-    character(len=*), intent(in) :: name
-    integer, intent(in) :: type
-    type(*), target :: data(..)
-    logical, intent(in) :: is_dense
-    ! The bounds of `data`. Here gfortran would take a last one of -1 for an assumed size.
-    integer(c_int64_t), intent(in) :: lower(:), upper(:)
-    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
-    character(len=*), intent(in), optional :: dimensions(:)
+    type(loan), intent(in) :: given
+    integer, intent(in) :: origin
+    logical, intent(in) :: is_in_c_order
+    integer, intent(out) :: at
     type(variable) :: new
-    integer :: axis
-    integer, target :: axes
-
-    axes = min(rank(data), MAX_AXES)
-    call put(new%name, c_text(name))
-    new%array = sheaf_array(type=type, axes=rank(data), replicated=merge(0, 1, present(shape)))
-    if (all(upper >= lower)) new%array%data = c_loc(data)
-    if (.not. is_dense) call refuse(new, "is not contiguous; give all of it, and its halo")
-    if (present(shape) .neqv. present(start)) call refuse(new, "needs both shape and start")
-    call take(halo, "halo", 0, new%array%before)
-    new%array%after = new%array%before
-    call take(halo_after, "halo_after", 0, new%array%after)
-    new%array%count(:axes) = max(upper(:axes) - lower(:axes) + 1, 0_c_int64_t)
-    new%array%count = new%array%count - new%array%before - new%array%after
-    if (any(new%array%count < 0)) call refuse(new, "is smaller than its halo")
-    new%array%shape = new%array%count
-    call take(shape, "shape", 0, new%array%shape)
-    call take(start, "start", 1, new%array%start)
-    if (layout%c_order) call reverse(new%array)
-    if (present(dimensions)) call name_axes()
-    if (.not. allocated(new%refusal)) then
-      new%mark = c_memory_mark(new%array)
-      new%is_on_stack = c_is_on_stack(new%array%data) /= 0
-    end if
-    new%stack_end = address(c_loc(axes))
-    call enter(layout, new)
-
-  contains
-
-    ! Stores a list, if it is given, counted from 0 where the caller counts from `least`.
-    subroutine take(given, what, least, list)
-      integer, intent(in), optional :: given(:)
-      character(len=*), intent(in) :: what
-      integer, intent(in) :: least
-      integer(c_int64_t), intent(inout) :: list(:)
-      if (.not. present(given)) return
-      if (size(given) /= rank(data)) then
-        call refuse(new, "needs one entry in " // what // " for each axis")
-      else if (any(given < least)) then
-        call refuse(new, "has an entry in " // what // " below " // achar(iachar("0") + least))
-      else
-        list(:axes) = given(:axes) - least
-      end if
-    end subroutine
-
-    subroutine name_axes()
-      if (size(dimensions) /= axes) then
-        call refuse(new, "needs one entry in dimensions for each axis")
-        return
-      end if
+    integer :: bucket, axis, axes
+    new%array = given%array
+    new%width = given%width
+    new%origin = origin
+    new%is_in_c_order = is_in_c_order
+    call put(new%name, c_text(given%name))
+    if (given%refusal /= "") call refuse(new, given%refusal)
+    if (given%has_dimensions) then
+      axes = given%array%axes
       allocate(new%dimensions(axes))
       do axis = 1, axes
-        call put(new%dimensions(merge(axes + 1 - axis, axis, layout%c_order))%text, &
-          c_text(dimensions(axis)))
+        call put(new%dimensions(merge(axes + 1 - axis, axis, is_in_c_order))%text, c_text(given%dimensions(axis)))
       end do
-    end subroutine
+    end if
 
-    subroutine reverse(array)
-      type(sheaf_array), intent(inout) :: array
-      array%order = ORDER_C
-      array%shape(:axes) = array%shape(axes:1:-1)
-      array%start(:axes) = array%start(axes:1:-1)
-      array%count(:axes) = array%count(axes:1:-1)
-      array%before(:axes) = array%before(axes:1:-1)
-      array%after(:axes) = array%after(axes:1:-1)
-    end subroutine
+    call make_room(layout)
+    bucket = bucket_of(new, size(layout%buckets))
+    at = layout%buckets(bucket)
+    do while (at /= 0)
+      if (replaces(given, layout%variables(at))) exit
+      at = layout%variables(at)%next
+    end do
+    if (at == 0) then
+      layout%length = layout%length + 1
+      at = layout%length
+      new%next = layout%buckets(bucket)
+      layout%buckets(bucket) = at
+    else
+      new%next = layout%variables(at)%next
+    end if
+    layout%variables(at) = new
   end subroutine
 
-  recursive subroutine add_unallocated(layout, name)
-    class(sheaf_layout), intent(inout) :: layout
-    character(len=*), intent(in) :: name
-    type(variable) :: new
-    call put(new%name, c_text(name))
-    new%array = sheaf_array(type=INT32, axes=1, replicated=1)
-    call refuse(new, "is not allocated")
-    call enter(layout, new)
-  end subroutine
-
-  ! Without bind(c), gfortran takes a component such as cells%t for contiguous. It does so
-  ! too unless the caller knows the type of `data`.
-  logical(c_bool) function has_no_gaps(data) bind(c, name="")
-    type(*), intent(in) :: data(..)
-    has_no_gaps = is_contiguous(data)
+  logical function replaces(given, old)
+    type(loan), intent(in) :: given
+    type(variable), intent(in) :: old
+    replaces = is_same_block(old, given)
+    if (.not. replaces .or. old%has_served .or. .not. c_associated(old%array%data)) return
+    ! Two variables that are added for one call may load the same cells.
+    replaces = c_associated(given%array%data, old%array%data)
   end function
 
-  ! Whether an array has no gaps. The caller knows its type, and has asked for the rest.
+  logical function is_same_block(listed, given)
+    type(variable), intent(in) :: listed
+    type(loan), intent(in) :: given
+    is_same_block = name_of(listed) == given%name .and. &
+      all(listed%array%start == given%array%start .and. listed%array%count == given%array%count)
+  end function
+
+  ! Makes room for one more variable. Doubling keeps the time linear in their number.
+  recursive subroutine make_room(layout)
+    class(sheaf_layout), intent(inout) :: layout
+    type(variable), allocatable :: longer(:)
+    integer :: at, bucket
+    if (allocated(layout%variables)) then
+      if (layout%length < size(layout%variables)) return
+      deallocate(layout%buckets)
+    end if
+    allocate(longer(2 * layout%length + 1))
+    allocate(layout%buckets(size(longer)), source=0)
+    do at = 1, layout%length
+      longer(at) = layout%variables(at)
+      bucket = bucket_of(longer(at), size(longer))
+      longer(at)%next = layout%buckets(bucket)
+      layout%buckets(bucket) = at
+    end do
+    call move_alloc(longer, layout%variables)
+  end subroutine
+
+  recursive integer function bucket_of(listed, buckets)
+    type(variable), intent(in) :: listed
+    integer, intent(in) :: buckets
+    ! Lehmer's generator, with which no product overflows.
+    integer(c_int64_t), parameter :: MODULUS = 2147483647, MULTIPLIER = 48271
+    integer(c_int64_t) :: hash
+    integer :: at
+    hash = 0
+    do at = 1, len(listed%name)
+      hash = modulo((hash + ichar(listed%name(at:at))) * MULTIPLIER, MODULUS)
+    end do
+    do at = 1, MAX_AXES
+      hash = modulo((hash + listed%array%start(at)) * MULTIPLIER, MODULUS)
+    end do
+    bucket_of = 1 + int(modulo(hash, int(buckets, c_int64_t)))
+  end function
+
+  subroutine refuse(listed, why)
+    type(variable), intent(inout) :: listed
+    character(len=*), intent(in) :: why
+    call put(listed%refusal, c_text(why))
+  end subroutine
+
+  pure function name_of(listed)
+    type(variable), intent(in) :: listed
+    character(len=len(listed%name) - 1) :: name_of
+    name_of = listed%name(:len(name_of))
+  end function
+
+  ! A default logical has several bytes, whose bits differ between compilers. A stored one has one.
+  pure logical function needs_converting(listed)
+    type(variable), intent(in) :: listed
+    needs_converting = listed%array%type == BOOL .and. listed%width > 1
+  end function
+
+  ! The cells of a variable that lie inside its halo.
+  recursive function cells_of(listed) result(inside)
+    type(variable), intent(in) :: listed
+    type(cells) :: inside
+    integer(c_intptr_t) :: stride
+    integer :: axis
+    inside = cells(first=address(listed%array%data), width=listed%width, axes=listed%array%axes)
+    if (needs_converting(listed)) inside%truth = transfer(.true., 0)
+    stride = listed%width
+    do axis = 1, listed%array%axes
+      inside%first = inside%first + stride * listed%array%before(axis)
+      inside%extents(axis) = listed%array%count(axis)
+      inside%strides(axis) = stride
+      stride = stride * (listed%array%before(axis) + listed%array%count(axis) + listed%array%after(axis))
+    end do
+  end function
+
+  ! Cells in memory.
+
+  ! Finds the cells of any variable or section.
+  recursive subroutine locate(data, found, has_no_gaps)
+    type(*), intent(in), target :: data(..)
+    type(cells), intent(out) :: found
+    logical, intent(out), optional :: has_no_gaps
+    integer(c_int) :: is_contiguous
+    call measure(data, found)
+    is_contiguous = c_locate(data, c_funloc(cfi_address), found)
+    if (present(has_no_gaps)) has_no_gaps = is_contiguous /= 0
+  end subroutine
+
+  ! Without bind(c), gfortran takes an array whose last upper bound is -1 for one of assumed size.
+  recursive subroutine measure(data, found) bind(c, name="")
+    type(*), intent(in) :: data(..)
+    type(cells), intent(inout) :: found
+    integer :: axis
+    found%axes = rank(data)
+    do axis = 1, rank(data)
+      ! An assumed size is negative, and so is the extent of a section such as t(7:5) in gfortran.
+      found%extents(axis) = max(size(data, axis, c_size_t), 0_c_size_t)
+    end do
+  end subroutine
+
+  pure integer(c_size_t) function packed_bytes(found)
+    type(cells), intent(in) :: found
+    packed_bytes = product(found%extents(:found%axes)) * merge(found%width, 1_c_size_t, found%truth == 0)
+  end function
+
+  recursive subroutine unpack_to(found, packed, bytes)
+    type(cells), intent(in) :: found
+    type(c_ptr), intent(in) :: packed
+    integer(c_size_t), intent(in) :: bytes
+    integer(c_int) :: ignored
+    ignored = c_unpack(found, packed, bytes)
+  end subroutine
+
+  ! The word of a C descriptor that has the type in gfortran, and otherwise 0.
   !
   ! gfortran gives a component of polymorphic cells the stride of their declared type, which may show no
-  ! gaps. But it leaves their type in the descriptor, and that shows here, where none is declared.
-  logical function is_plain(data, contiguity, as_declared)
-    type(*), intent(in) :: data(..)
-    integer(c_int), intent(in) :: contiguity
-    integer(c_int64_t), intent(in) :: as_declared
-    is_plain = description(data) == as_declared .and. contiguity /= 0
-  end function
-
-  ! The word of a C descriptor that follows the address and a cell's length. gfortran has the type there.
-  recursive integer(c_int64_t) function description(data) bind(c, name="")
+  ! gaps. But it leaves their type in the descriptor, and that shows where no type is declared.
+  recursive integer(c_int64_t) function type_word(data) bind(c, name="")
     type(*), intent(in) :: data(..)
     integer(c_int64_t) :: words(3)
     call copy_descriptor(words, data, c_sizeof(words))
-    description = words(3)
+    type_word = merge(words(3), 0_c_int64_t, index(compiler_version(), "GCC") == 1)
   end function
 
-  ! In these procedures `data` is a pointer, because for any other argument the compiler may pass a
-  ! copy, which would not outlive the call. It also refuses an expression, and what is no TARGET.
-  ! ASYNCHRONOUS makes it refuse a vector subscript.
+  ! Notes where a variable is, and takes all of it for the block.
+  recursive subroutine find(lent, data, declared_type)
+    type(loan), intent(inout) :: lent
+    type(*), intent(in), target :: data(..)
+    integer(c_int64_t), intent(in) :: declared_type
+    type(cells) :: found
+    logical :: has_no_gaps
+    call locate(data, found, has_no_gaps)
+    lent%refusal = ""
+    lent%width = found%width
+    lent%array%axes = int(found%axes, c_int)
+    lent%array%count = found%extents(:MAX_AXES)
+    if (packed_bytes(found) == 0) return
+    lent%array%data = transfer(found%first, lent%array%data)
+    if (found%axes > 0 .and. has_no_gaps) has_no_gaps = type_word(data) == declared_type
+    if (.not. has_no_gaps) lent%refusal = "is not contiguous; give all of it, and its halo"
+  end subroutine
+
+  ! Notes which block of which array a variable is.
+  recursive subroutine place(lent, name, type, shape, start, halo, halo_after, dimensions)
+    type(loan), intent(inout) :: lent
+    character(len=*), intent(in) :: name
+    integer, intent(in) :: type
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    character(len=*), intent(in), optional :: dimensions(:)
+    integer :: axes
+    axes = lent%array%axes
+    lent%name = name
+    lent%array%type = int(type, c_int)
+    lent%array%replicated = merge(0_c_int, 1_c_int, present(shape))
+    if (len_trim(name) > NAME_ROOM) lent%refusal = "has too long a name"
+    if (axes + merge(1, 0, type == CHARS) > MAX_AXES) lent%refusal = "has too many axes"
+    if (lent%refusal /= "") return
+
+    if (present(shape) .neqv. present(start)) lent%refusal = "needs both shape and start"
+    call take(halo, "halo", 0, lent%array%before(:axes), lent%refusal)
+    lent%array%after = lent%array%before
+    call take(halo_after, "halo_after", 0, lent%array%after(:axes), lent%refusal)
+    lent%array%count = lent%array%count - lent%array%before - lent%array%after
+    if (any(lent%array%count < 0)) lent%refusal = "is smaller than its halo"
+    lent%array%shape = lent%array%count
+    call take(shape, "shape", 0, lent%array%shape(:axes), lent%refusal)
+    call take(start, "start", 1, lent%array%start(:axes), lent%refusal)
+    if (present(dimensions)) then
+      lent%has_dimensions = size(dimensions) == axes
+      if (lent%has_dimensions) lent%dimensions(:axes) = dimensions
+      if (.not. lent%has_dimensions) lent%refusal = "needs one entry in dimensions for each axis"
+    end if
+    if (type == CHARS) call add_length_axis(lent)
+  end subroutine
+
+  ! Stores a list, if it is given, counted from 0 where the caller counts from `least`.
+  subroutine take(given, what, least, stored, refusal)
+    integer, intent(in), optional :: given(:)
+    character(len=*), intent(in) :: what
+    integer, intent(in) :: least
+    integer(c_int64_t), intent(inout) :: stored(:)
+    character(len=*), intent(inout) :: refusal
+    if (.not. present(given)) return
+    if (size(given) /= size(stored)) then
+      refusal = "needs one entry in " // what // " for each axis"
+    else if (any(given < least)) then
+      refusal = "has an entry in " // what // " below " // achar(iachar("0") + least)
+    else
+      stored = given - least
+    end if
+  end subroutine
+
+  ! A text is stored as characters, along an axis of its own that varies fastest.
+  recursive subroutine add_length_axis(lent)
+    type(loan), intent(inout) :: lent
+    integer :: axis
+    associate (array => lent%array, length => int(lent%width, c_int64_t))
+      array%shape = eoshift(array%shape, -1, length)
+      array%count = eoshift(array%count, -1, length)
+      array%start = eoshift(array%start, -1)
+      array%before = eoshift(array%before, -1)
+      array%after = eoshift(array%after, -1)
+      array%axes = array%axes + 1_c_int
+    end associate
+    if (lent%has_dimensions) then
+      do axis = lent%array%axes, 2, -1
+        lent%dimensions(axis) = lent%dimensions(axis - 1)
+      end do
+      write (lent%dimensions(1), "(a, i0)") "string", lent%width
+    end if
+    lent%width = 1
+  end subroutine
+
+  ! Small things.
+
+  recursive subroutine resize(numbers, length)
+    integer, allocatable, intent(inout) :: numbers(:)
+    integer, intent(in) :: length
+    integer, allocatable :: resized(:)
+    allocate(resized(length))
+    resized(:min(length, size(numbers))) = numbers(:min(length, size(numbers)))
+    call move_alloc(resized, numbers)
+  end subroutine
+
+  subroutine put(text, value)
+    character(len=:), allocatable, intent(out) :: text
+    character(len=*), intent(in) :: value
+    allocate(character(len=len(value)) :: text)
+    text(:) = value
+  end subroutine
+
+  pure function c_text(text)
+    character(len=*), intent(in) :: text
+    character(kind=c_char, len=len_trim(text) + 1) :: c_text
+    c_text = trim(text) // c_null_char
+  end function
+
+  pure integer(c_intptr_t) function address(place)
+    type(c_ptr), intent(in) :: place
+    address = transfer(place, address)
+  end function
+
+  ! `add` and `sheaf_lend` for each type.
+  !
+  ! `data` is a pointer, because for any other argument the compiler may pass a copy, which would not
+  ! outlive the function. It also refuses an expression, and what is no TARGET. ASYNCHRONOUS makes it
+  ! refuse a vector subscript.
+
+  recursive subroutine add_int8(layout, name, data, shape, start, halo, halo_after, dimensions)
+    class(sheaf_layout), intent(inout), target :: layout
+    character(len=*), intent(in) :: name
+    integer(c_int8_t), intent(in), pointer, asynchronous :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    character(len=*), intent(in), optional :: dimensions(:)
+    call add(layout, lend_int8(name, data, shape, start, halo, halo_after, dimensions))
+  end subroutine
+
+  recursive function lend_int8(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+    character(len=*), intent(in) :: name
+    integer(c_int8_t), intent(in), pointer, asynchronous :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    character(len=*), intent(in), optional :: dimensions(:)
+    type(loan) :: lent
+    if (associated(data)) call find(lent, data, type_word(data))
+    call place(lent, name, INT8, shape, start, halo, halo_after, dimensions)
+  end function
+
+  recursive subroutine add_int16(layout, name, data, shape, start, halo, halo_after, dimensions)
+    class(sheaf_layout), intent(inout), target :: layout
+    character(len=*), intent(in) :: name
+    integer(c_int16_t), intent(in), pointer, asynchronous :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    character(len=*), intent(in), optional :: dimensions(:)
+    call add(layout, lend_int16(name, data, shape, start, halo, halo_after, dimensions))
+  end subroutine
+
+  recursive function lend_int16(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+    character(len=*), intent(in) :: name
+    integer(c_int16_t), intent(in), pointer, asynchronous :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    character(len=*), intent(in), optional :: dimensions(:)
+    type(loan) :: lent
+    if (associated(data)) call find(lent, data, type_word(data))
+    call place(lent, name, INT16, shape, start, halo, halo_after, dimensions)
+  end function
 
   recursive subroutine add_int32(layout, name, data, shape, start, halo, halo_after, dimensions)
-    class(sheaf_layout), intent(inout) :: layout
+    class(sheaf_layout), intent(inout), target :: layout
     character(len=*), intent(in) :: name
     integer(c_int32_t), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    logical :: is_dense
-    if (.not. associated(data)) then
-      call add_unallocated(layout, name)
-    else
-      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
-      if (.not. is_dense) is_dense = is_plain(data, c_is_contiguous(data), description(data))
-      call add(layout, name, INT32, data, is_dense, lbound(data, kind=c_int64_t), &
-        ubound(data, kind=c_int64_t), shape, start, halo, halo_after, dimensions)
-    end if
+    call add(layout, lend_int32(name, data, shape, start, halo, halo_after, dimensions))
   end subroutine
 
+  recursive function lend_int32(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+    character(len=*), intent(in) :: name
+    integer(c_int32_t), intent(in), pointer, asynchronous :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    character(len=*), intent(in), optional :: dimensions(:)
+    type(loan) :: lent
+    if (associated(data)) call find(lent, data, type_word(data))
+    call place(lent, name, INT32, shape, start, halo, halo_after, dimensions)
+  end function
+
   recursive subroutine add_int64(layout, name, data, shape, start, halo, halo_after, dimensions)
-    class(sheaf_layout), intent(inout) :: layout
+    class(sheaf_layout), intent(inout), target :: layout
     character(len=*), intent(in) :: name
     integer(c_int64_t), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    logical :: is_dense
-    if (.not. associated(data)) then
-      call add_unallocated(layout, name)
-    else
-      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
-      if (.not. is_dense) is_dense = is_plain(data, c_is_contiguous(data), description(data))
-      call add(layout, name, INT64, data, is_dense, lbound(data, kind=c_int64_t), &
-        ubound(data, kind=c_int64_t), shape, start, halo, halo_after, dimensions)
-    end if
+    call add(layout, lend_int64(name, data, shape, start, halo, halo_after, dimensions))
   end subroutine
 
+  recursive function lend_int64(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+    character(len=*), intent(in) :: name
+    integer(c_int64_t), intent(in), pointer, asynchronous :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    character(len=*), intent(in), optional :: dimensions(:)
+    type(loan) :: lent
+    if (associated(data)) call find(lent, data, type_word(data))
+    call place(lent, name, INT64, shape, start, halo, halo_after, dimensions)
+  end function
+
   recursive subroutine add_float32(layout, name, data, shape, start, halo, halo_after, dimensions)
-    class(sheaf_layout), intent(inout) :: layout
+    class(sheaf_layout), intent(inout), target :: layout
     character(len=*), intent(in) :: name
     real(c_float), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    logical :: is_dense
-    if (.not. associated(data)) then
-      call add_unallocated(layout, name)
-    else
-      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
-      if (.not. is_dense) is_dense = is_plain(data, c_is_contiguous(data), description(data))
-      call add(layout, name, FLOAT32, data, is_dense, lbound(data, kind=c_int64_t), &
-        ubound(data, kind=c_int64_t), shape, start, halo, halo_after, dimensions)
-    end if
+    call add(layout, lend_float32(name, data, shape, start, halo, halo_after, dimensions))
   end subroutine
 
+  recursive function lend_float32(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+    character(len=*), intent(in) :: name
+    real(c_float), intent(in), pointer, asynchronous :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    character(len=*), intent(in), optional :: dimensions(:)
+    type(loan) :: lent
+    if (associated(data)) call find(lent, data, type_word(data))
+    call place(lent, name, FLOAT32, shape, start, halo, halo_after, dimensions)
+  end function
+
   recursive subroutine add_float64(layout, name, data, shape, start, halo, halo_after, dimensions)
-    class(sheaf_layout), intent(inout) :: layout
+    class(sheaf_layout), intent(inout), target :: layout
     character(len=*), intent(in) :: name
     real(c_double), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    logical :: is_dense
-    if (.not. associated(data)) then
-      call add_unallocated(layout, name)
-    else
-      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
-      if (.not. is_dense) is_dense = is_plain(data, c_is_contiguous(data), description(data))
-      call add(layout, name, FLOAT64, data, is_dense, lbound(data, kind=c_int64_t), &
-        ubound(data, kind=c_int64_t), shape, start, halo, halo_after, dimensions)
-    end if
+    call add(layout, lend_float64(name, data, shape, start, halo, halo_after, dimensions))
   end subroutine
 
+  recursive function lend_float64(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+    character(len=*), intent(in) :: name
+    real(c_double), intent(in), pointer, asynchronous :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    character(len=*), intent(in), optional :: dimensions(:)
+    type(loan) :: lent
+    if (associated(data)) call find(lent, data, type_word(data))
+    call place(lent, name, FLOAT64, shape, start, halo, halo_after, dimensions)
+  end function
+
   recursive subroutine add_complex64(layout, name, data, shape, start, halo, halo_after, dimensions)
-    class(sheaf_layout), intent(inout) :: layout
+    class(sheaf_layout), intent(inout), target :: layout
     character(len=*), intent(in) :: name
     complex(c_float_complex), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    logical :: is_dense
-    if (.not. associated(data)) then
-      call add_unallocated(layout, name)
-    else
-      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
-      if (.not. is_dense) is_dense = is_plain(data, c_is_contiguous(data), description(data))
-      call add(layout, name, COMPLEX64, data, is_dense, lbound(data, kind=c_int64_t), &
-        ubound(data, kind=c_int64_t), shape, start, halo, halo_after, dimensions)
-    end if
+    call add(layout, lend_complex64(name, data, shape, start, halo, halo_after, dimensions))
   end subroutine
 
+  recursive function lend_complex64(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+    character(len=*), intent(in) :: name
+    complex(c_float_complex), intent(in), pointer, asynchronous :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    character(len=*), intent(in), optional :: dimensions(:)
+    type(loan) :: lent
+    if (associated(data)) call find(lent, data, type_word(data))
+    call place(lent, name, COMPLEX64, shape, start, halo, halo_after, dimensions)
+  end function
+
   recursive subroutine add_complex128(layout, name, data, shape, start, halo, halo_after, dimensions)
-    class(sheaf_layout), intent(inout) :: layout
+    class(sheaf_layout), intent(inout), target :: layout
     character(len=*), intent(in) :: name
     complex(c_double_complex), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    logical :: is_dense
-    if (.not. associated(data)) then
-      call add_unallocated(layout, name)
-    else
-      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
-      if (.not. is_dense) is_dense = is_plain(data, c_is_contiguous(data), description(data))
-      call add(layout, name, COMPLEX128, data, is_dense, lbound(data, kind=c_int64_t), &
-        ubound(data, kind=c_int64_t), shape, start, halo, halo_after, dimensions)
-    end if
+    call add(layout, lend_complex128(name, data, shape, start, halo, halo_after, dimensions))
   end subroutine
+
+  recursive function lend_complex128(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+    character(len=*), intent(in) :: name
+    complex(c_double_complex), intent(in), pointer, asynchronous :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    character(len=*), intent(in), optional :: dimensions(:)
+    type(loan) :: lent
+    if (associated(data)) call find(lent, data, type_word(data))
+    call place(lent, name, COMPLEX128, shape, start, halo, halo_after, dimensions)
+  end function
+
+  recursive subroutine add_logical(layout, name, data, shape, start, halo, halo_after, dimensions)
+    class(sheaf_layout), intent(inout), target :: layout
+    character(len=*), intent(in) :: name
+    logical, intent(in), pointer, asynchronous :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    character(len=*), intent(in), optional :: dimensions(:)
+    call add(layout, lend_logical(name, data, shape, start, halo, halo_after, dimensions))
+  end subroutine
+
+  recursive function lend_logical(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+    character(len=*), intent(in) :: name
+    logical, intent(in), pointer, asynchronous :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    character(len=*), intent(in), optional :: dimensions(:)
+    type(loan) :: lent
+    if (associated(data)) call find(lent, data, type_word(data))
+    call place(lent, name, BOOL, shape, start, halo, halo_after, dimensions)
+  end function
+
+  recursive subroutine add_bool(layout, name, data, shape, start, halo, halo_after, dimensions)
+    class(sheaf_layout), intent(inout), target :: layout
+    character(len=*), intent(in) :: name
+    logical(c_bool), intent(in), pointer, asynchronous :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    character(len=*), intent(in), optional :: dimensions(:)
+    call add(layout, lend_bool(name, data, shape, start, halo, halo_after, dimensions))
+  end subroutine
+
+  recursive function lend_bool(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+    character(len=*), intent(in) :: name
+    logical(c_bool), intent(in), pointer, asynchronous :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    character(len=*), intent(in), optional :: dimensions(:)
+    type(loan) :: lent
+    if (associated(data)) call find(lent, data, type_word(data))
+    call place(lent, name, BOOL, shape, start, halo, halo_after, dimensions)
+  end function
+
+  recursive subroutine add_text(layout, name, data, shape, start, halo, halo_after, dimensions)
+    class(sheaf_layout), intent(inout), target :: layout
+    character(len=*), intent(in) :: name
+    character(len=*), intent(in), pointer, asynchronous :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    character(len=*), intent(in), optional :: dimensions(:)
+    call add(layout, lend_text(name, data, shape, start, halo, halo_after, dimensions))
+  end subroutine
+
+  recursive function lend_text(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+    character(len=*), intent(in) :: name
+    character(len=*), intent(in), pointer, asynchronous :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    character(len=*), intent(in), optional :: dimensions(:)
+    type(loan) :: lent
+    if (associated(data)) call find(lent, data, type_word(data))
+    call place(lent, name, CHARS, shape, start, halo, halo_after, dimensions)
+  end function
 end module

@@ -57,6 +57,7 @@ program interface_test
   call every_type()
   call mistakes()
   call components()
+  call components_as_buffers()
   call moving()
   call pieces()
   call sections()
@@ -79,7 +80,7 @@ contains
     real(real64), save, target :: c
     complex(real32), save, target :: d
     complex(real64), save, target :: e
-    integer, save, target :: transposed(2, 3)
+    integer, save, target :: transposed(2, 3), twin(5, 1)
     call scalars%add("int64", a)
     call scalars%add("float32", b)
     call scalars%add("float64", c)
@@ -88,9 +89,10 @@ contains
     saved = scalars
     call saved%add("u", column, [2, 3], [1, me + 1], halo=[1, 0], halo_after=[2, 0])
     saved%c_order = .true.
-    call saved%add("v", column, [2, 3], [1, me + 1], halo=[1, 0], halo_after=[2, 0])
+    call saved%add("v", twin, [2, 3], [1, me + 1], halo=[1, 0], halo_after=[2, 0])
     a = 1; b = 2; c = 3; d = (4, 5); e = (6, 7)
     column(:, 1) = [-1, 2 * me, 2 * me + 1, -1, -1]
+    twin = column
     call sheaf_begin_save(job, "f", 1_int64, saved, snapshot=.false.)
     call sheaf_wait(job, status)
     call expect(status == SHEAF_OK, "wait")
@@ -152,7 +154,8 @@ contains
     call add_pointer(refused(3), q)
     call refused(4)%add("u", waves%re)
     call refused(5)%add("u", cells%levels(2))
-    call refused(6)%add("u", cells(2:2)%q)
+    ! Other compilers take one cell for contiguous, as it is.
+    call refused(6)%add("u", cells(2:merge(2, 3, index(compiler_version(), "GCC") == 1))%q)
     call refused(7)%add("u", unallocated)
     do at = 1, size(refused)
       call sheaf_save(job, "components", 1_int64, refused(at), status)
@@ -177,11 +180,60 @@ contains
     call expect(all(nint(cells%q) == [1, 2, 3, 4]), "pieces of a component")
   end subroutine
 
+  ! Here a stride is no whole number of cells.
+  subroutine components_as_buffers()
+    type cell
+      complex(real64) :: psi
+      real(real64) :: t
+    end type
+    type(cell), target :: cells(3)
+    complex(real64), pointer :: psi(:)
+    complex(real64) :: plain(3)
+    real(real64) :: reals(3)
+    type(sheaf_piece) :: whole(1) = sheaf_piece(0, 48)
+    type(sheaf_layout) :: layout
+    integer :: at
+    cells = [(cell(cmplx(at, -at, real64), 10 * at), at = 1, 3)]
+    psi => cells%psi
+    do at = 1, 2
+      if (at == 1) call sheaf_write_all(job, "psi", at, 48_int64, whole(:merge(1, 0, me == 0)), cells%psi, status)
+      if (at == 2) call sheaf_write_all(job, "psi", at, 48_int64, whole(:merge(1, 0, me == 0)), psi, status)
+      number = at
+      call sheaf_read_all(job, "psi", number, whole, plain, status)
+      call expect(all(nint(plain%re) == [1, 2, 3] .and. nint(plain%im) == [-1, -2, -3]), "a written component")
+      psi = 0
+      if (at == 1) call sheaf_read_all(job, "psi", number, whole, cells%psi, status)
+      if (at == 2) call sheaf_read_all(job, "psi", number, whole, psi, status)
+      call expect(all(nint(aimag(psi)) == [-1, -2, -3] .and. nint(cells%t) == [10, 20, 30]), "a read component")
+    end do
+
+    number = 3
+    call layout%set_attribute("t", cells%t)
+    call sheaf_save(job, "psi", number, layout, status)
+    call sheaf_load(job, "psi", number, layout, status)
+    call sheaf_get_attribute(job, "t", reals, status)
+    call expect(all(nint(reals) == [10, 20, 30]), "a component as an attribute")
+    cells%t = 0
+    call sheaf_get_attribute(job, "t", cells%t, status)
+    call expect(all(nint(aimag(psi)) == [-1, -2, -3] .and. nint(cells%t) == [10, 20, 30]), "an attribute into a component")
+    call write_assumed_size(plain)
+  end subroutine
+
+  subroutine write_assumed_size(values)
+    complex(real64), intent(inout) :: values(1, *)
+    type(sheaf_piece) :: whole(1) = sheaf_piece(0, 48)
+    number = 4
+    call sheaf_write_all(job, "psi", number, 48_int64, whole(:merge(1, 0, me == 0)), values, status)
+    values(1, :3) = 0
+    call sheaf_read_all(job, "psi", number, whole, values, status)
+    call expect(all(nint(real(values(1, :3))) == [1, 2, 3]), "a buffer of assumed size")
+  end subroutine
+
   ! What is on the heap is added within each call. All else serves any number.
   subroutine moving()
     type(fields) :: next
     integer, save, target :: step
-    type(sheaf_layout) :: layout, early
+    type(sheaf_layout) :: layout, early, empty
     integer(int64) :: newest
     integer :: rows
     call layout%add("step", step)
@@ -194,8 +246,13 @@ contains
       call add_field(early)
       call sheaf_save(job, "moving", huge(1_int64), early, status)
       call expect_refusal("t is on the heap", "added before its call")
-      call sheaf_save(job, "moving", huge(1_int64), layout, status, add_and_free)
-      call expect_refusal("t has not outlived", "freed within its call")
+      call sheaf_save(job, "freed", rows, layout, status, add_and_free)
+      call expect(status == SHEAF_OK, "freed within its call")
+      allocate(state%t(rows, 2), source=0.0_real64)
+      newest = 0
+      call sheaf_load(job, "freed", newest, layout, status, add_field)
+      call expect(all(nint(state%t(:, 1)) == 1), "what was freed within its call")
+      deallocate(state%t)
       call sheaf_save(job, "moving", huge(1_int64), early, status)
       call expect_refusal("t is on the heap", "freed before its call")
       do step = rows, rows + 1
@@ -205,7 +262,7 @@ contains
         call sheaf_save(job, "moving", int(step, int64), layout, status, add_field)
         call expect(status == SHEAF_OK, "added again")
         call sheaf_save(job, "moving", huge(1_int64), of_last_call, status)
-        call expect_refusal("t is on the heap", "a second call")
+        call expect_refusal("t was added by the add_fields of an earlier call", "a second call")
       end do
       state%t = 0
       newest = 0
@@ -213,8 +270,10 @@ contains
       call expect(step == rows + 1 .and. all(nint(state%t(:, 1)) == step), "a moved field")
       deallocate(next%t)
     end do
-    call sheaf_save(job, "moving", huge(1_int64), layout, status, add_local)
-    call expect_refusal("t has not outlived", "a local variable")
+    call sheaf_save(job, "local", 1, layout, status, add_local)
+    newest = 0
+    call sheaf_load(job, "local", newest, empty, status, lent=[sheaf_lend("t", step)])
+    call expect(status == SHEAF_OK .and. step == 1, "a local variable")
   end subroutine
 
   subroutine expect_refusal(words, what)
@@ -245,10 +304,11 @@ contains
     character(len=:), allocatable :: text
     real(real64) :: time, reals(3)
     integer(int64) :: integers(3)
+    integer, save, target :: twin(2, 3) = 0
     integer :: flags(5) = [1, -1, 2, -1, 3]
     call original%add("u", whole, dimensions=["x  ", "lat"])
     original%c_order = .true.
-    call original%add("v", whole, dimensions=["x  ", "lat"])
+    call original%add("v", twin, dimensions=["x  ", "lat"])
     call original%set_attribute("time", 0)
     call original%set_attribute("units", "m/s  ", array="u")
     call original%set_attribute("units", "", array="v")

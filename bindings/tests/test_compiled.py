@@ -88,10 +88,15 @@ class Compiled(ClusterTest):
     def test_the_module_works_under_an_old_models_flags(self):
         self.module_works_with("-O2 -fno-automatic -fno-realloc-lhs")
 
+    def test_the_module_works_with_every_check_of_the_compiler(self):
+        self.module_works_with("-O1 -fcheck=all,no-array-temps")
+
     def module_works_with(self, flags):
-        sources = f"{PREFIX}/share/sheaf/sheaf.f90 {REPOSITORY}/bindings/tests/interface.f90"
-        self.succeeds(f"gfortran {flags} {sources} $(pkg-config --libs sheaf) -o interface")
-        self.assertEqual(self.succeeds("sheaf run -n 3 --nodes 2 -- ./interface"), "")
+        self.succeeds(f"gfortran {flags} -c {PREFIX}/share/sheaf/sheaf.f90")
+        for program in "interface", "copies":
+            source = REPOSITORY / f"bindings/tests/{program}.f90"
+            self.succeeds(f"gfortran {flags} sheaf.o {source} $(pkg-config --libs sheaf) -o {program}")
+            self.assertEqual(self.succeeds(f"sheaf run -n 3 --nodes 2 -- ./{program}"), "")
 
     def test_the_c_example_builds_with_pkg_config(self):
         self.succeeds(f"cc {REPOSITORY}/examples/arrays.c $(pkg-config --cflags --libs sheaf)")

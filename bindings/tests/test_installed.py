@@ -19,7 +19,9 @@ class Installed(ClusterTest):
         self.assertEqual(self.exports(PREFIX / "lib/libsheaf.so"), listed)
         self.assertEqual(self.exports(PREFIX.parent / "debug/libsheaf.so"), listed)
         header = self.succeeds(f"cc -E -P {PREFIX}/include/sheaf.h")
-        self.assertEqual(sorted(re.findall(r"\b(sheaf_\w+)\s*\(", header)), listed)
+        module = (PREFIX / "share/sheaf/sheaf.f90").read_text()
+        declared = re.findall(r"\b(sheaf_\w+)\s*\(", header) + re.findall(r'name="(sheaf_fortran_\w+)"', module)
+        self.assertEqual(sorted(declared), listed)
 
     def test_a_program_that_is_linked_by_path_needs_only_the_soname(self):
         self.succeeds(f"cc {REPOSITORY}/examples/arrays.c -I{PREFIX}/include {PREFIX}/lib/libsheaf.so")

@@ -3,37 +3,18 @@
 !
 !     mpif90 heat.f90 $(pkg-config --cflags --libs sheaf-fortran) -o heat
 !     mpiexec -n 8 ./heat FILE LAST_STEP
-module heat_field
-  use, intrinsic :: iso_fortran_env, only: real64
-  use sheaf
-  implicit none
-
-  integer, parameter :: cells(3) = [96, 80, 64]
-  real(real64), allocatable, target :: t(:, :, :)
-  integer :: first(3)
-
-contains
-
-  ! An allocatable array can move, so each save or load calls this to find it.
-  subroutine add_fields(layout)
-    type(sheaf_layout), intent(inout) :: layout
-    call layout%add("temperature", t, shape=cells, start=first, halo=[1, 1, 1], &
-                    dimensions=["x", "y", "z"])
-  end subroutine
-end module
-
 program heat
   use, intrinsic :: iso_fortran_env, only: int64, real64
-  use heat_field
   use mpi_f08
   use sheaf
   implicit none
 
-  integer, parameter :: every = 10
+  integer, parameter :: cells(3) = [96, 80, 64], every = 10
+  real(real64), allocatable, target :: t(:, :, :)
   real(real64), save, target :: x(cells(1)), y(cells(2)), z(cells(3)), time = 0
   integer(int64), target :: step = 0
   integer(int64) :: last_step, newest = 0
-  integer :: n(3), status
+  integer :: first(3), n(3), status
   logical :: is_saving = .false.
   character(len=256) :: file
   type(MPI_Comm) :: grid
@@ -46,9 +27,11 @@ program heat
 
   call sheaf_join(job, status)
   call check()
+  ! What is static is added once. An allocatable array can move, so each call is lent it.
   call layout%add("step", step)
   call describe()
-  call sheaf_load(job, file, newest, layout, status, add_fields)
+  call sheaf_load(job, file, newest, layout, status, &
+                  lent=[sheaf_lend("temperature", t, shape=cells, start=first, halo=[1, 1, 1])])
   if (status == SHEAF_NOT_COMMITTED) then
     call warm_up()
   else
@@ -63,13 +46,17 @@ program heat
     time = time + 1
     if (mod(step, int(every, int64)) == 0) then
       call finish_saving()
-      call sheaf_begin_save(job, file, step, layout, add_fields=add_fields)
+      call sheaf_begin_save(job, file, step, layout, status=status, &
+                            lent=[sheaf_lend("temperature", t, shape=cells, start=first, halo=[1, 1, 1], &
+                                             dimensions=["x", "y", "z"])])
+      call check()
       newest = step
       is_saving = .true.
     end if
   end do
   call finish_saving()
   call sheaf_leave(job, status)
+  call check()
   call MPI_Finalize()
 
 contains

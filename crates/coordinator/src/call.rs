@@ -150,8 +150,9 @@ impl<'a> RunningCall<'a> {
                 if outcome.is_ok() && summary.bytes > 0 {
                     self.known_files.note(&self.attempt, &file, self.attempt.newest);
                 }
-                // Only the tree carries the list.
-                Ok(outcome.map(|recorded| Report { arrays, ..recorded }))
+                // Only the tree carries these two.
+                let has_copies = only_finds && summary.has_copies;
+                Ok(outcome.map(|recorded| Report { arrays, has_copies, ..recorded }))
             }
             Intent::Barrier => Ok(self.attempt.decide(Ok(Report::default())).await),
         }

@@ -26,6 +26,9 @@ pub struct Report {
     /// the catalog has only this.
     #[doc(hidden)]
     pub has_list: bool,
+    /// Whether any rank that has looked for the checkpoint will load into copies. It is never stored.
+    #[doc(hidden)]
+    pub has_copies: bool,
     /// Bytes moved from or to the ranks.
     pub bytes: u64,
     /// How many fewer bytes a save has stored than it was given, by compressing them.

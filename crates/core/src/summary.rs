@@ -103,6 +103,8 @@ pub struct CallSummary {
     pub sketch: Sketch,
     /// What they list, in [`Intent::SaveArrays`].
     pub declaration: Option<Box<Declaration>>,
+    /// Whether any of them loads into copies, which it must then hand over to its application.
+    pub has_copies: bool,
 }
 
 /// The last of some ranks to enter a call. Nodes share no clock, so only the wait travels up the tree.
@@ -143,6 +145,7 @@ impl CallSummary {
             pieces,
             sketch,
             declaration: None,
+            has_copies: false,
         }
     }
 
@@ -164,6 +167,7 @@ impl CallSummary {
         low.last_entry = low.last_entry.merge(high.last_entry);
         low.bytes = low.bytes.saturating_add(high.bytes);
         low.pieces = low.pieces.saturating_add(high.pieces);
+        low.has_copies |= high.has_copies;
         low.sketch.merge(high.sketch);
         Ok(low)
     }

@@ -123,6 +123,7 @@ impl TryFrom<ReportSchema> for Report {
             saved_by: optional(report.saved_by, "attempt")?,
             arrays: Default::default(),
             has_list: report.has_list,
+            has_copies: false,
             bytes: report.bytes,
             shrinkage: metrics.shrinkage,
             pieces: metrics.pieces,

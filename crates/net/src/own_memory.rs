@@ -1,37 +1,13 @@
-//! The application's memory: its stacks, and what lies at an address that it may since have freed.
+//! The application's memory: its stack, and what is static.
 
 #![allow(unsafe_code)]
 
 use std::cell::OnceCell;
-use std::io::{self, Read};
 use std::mem::MaybeUninit;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
 use std::ptr;
 
 use libc::{c_int, c_void};
-
-use crate::occupy_standard_descriptors;
-
-const SAMPLES: usize = 16;
-const SAMPLE_BYTES: usize = 64;
-
-/// Whether `address` is in static memory, or among this thread's variables or live stack frames.
-pub fn is_static_or_on_stack(address: usize) -> bool {
-    is_in_a_live_frame(address) || is_static(address)
-}
-
-/// Whether `address` is in one of this thread's live frames. Its own static variables may lie beside those.
-pub fn is_on_stack(address: usize) -> bool {
-    is_in_a_live_frame(address) && !is_static(address)
-}
-
-fn is_in_a_live_frame(address: usize) -> bool {
-    let Some(stack) = own_stack() else { return false };
-    // Without a limit, the stack's bounds include room into which the heap grows.
-    let here = ptr::from_ref(&stack).addr();
-    stack.contains(&here) && (here..stack.end).contains(&address)
-}
 
 /// The bytes left of this thread's stack, if they are known. One of a coroutine counts as having none.
 pub fn stack_left() -> Option<usize> {
@@ -61,7 +37,8 @@ fn stack_bounds() -> Option<Range<usize>> {
     Some(bottom.addr()..bottom.addr() + size)
 }
 
-fn is_static(address: usize) -> bool {
+/// Whether `address` is in a variable that lasts as long as the program, or as this thread.
+pub fn is_static(address: usize) -> bool {
     unsafe extern "C" fn holds(
         object: *mut libc::dl_phdr_info,
         _: usize,
@@ -83,35 +60,4 @@ fn is_static(address: usize) -> bool {
     }
     // SAFETY: The pointer is only compared.
     unsafe { libc::dl_iterate_phdr(Some(holds), ptr::without_provenance_mut(address)) != 0 }
-}
-
-/// Whether the `length` bytes at `start` are known to be still mapped, and open to reading.
-pub fn is_readable(start: *const u8, length: usize) -> bool {
-    // SAFETY: With this flag, Linux only checks that all the pages are mapped.
-    let is_mapped = unsafe {
-        let into_page = start.addr() % libc::sysconf(libc::_SC_PAGESIZE) as usize;
-        let page = start.wrapping_sub(into_page).cast_mut();
-        libc::msync(page.cast(), length + into_page, libc::MS_ASYNC) == 0
-    };
-    let all_samples = SAMPLES * length.min(SAMPLE_BYTES);
-    is_mapped && sample_memory(start, length).is_ok_and(|samples| samples.len() == all_samples)
-}
-
-/// Some of the `length` bytes at `start`, from both ends and in between. Fails if they are not mapped.
-fn sample_memory(start: *const u8, length: usize) -> io::Result<Vec<u8>> {
-    let iov_len = length.min(SAMPLE_BYTES);
-    let last = length - iov_len;
-    let places: [_; SAMPLES] = std::array::from_fn(|index| {
-        let offset = last.div_ceil(SAMPLES - 1).saturating_mul(index).min(last);
-        libc::iovec { iov_base: start.wrapping_add(offset).cast_mut().cast(), iov_len }
-    });
-    // Through a pipe, which has room for a page at least. A plain read could end the process, and
-    // some containers forbid `process_vm_readv`.
-    occupy_standard_descriptors();
-    let (mut reader, writer) = io::pipe()?;
-    // SAFETY: The list has that many entries, and the kernel checks what they point at.
-    let written = unsafe { libc::writev(writer.as_raw_fd(), places.as_ptr(), SAMPLES as c_int) };
-    let mut samples = vec![0; written.try_into().map_err(|_| io::Error::last_os_error())?];
-    reader.read_exact(&mut samples)?;
-    Ok(samples)
 }

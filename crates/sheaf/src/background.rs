@@ -18,6 +18,7 @@ use sheaf_core::{Outcome, Rank, SheafError};
 use sheaf_net::ensure_room;
 use sheaf_net::os::{stack_size, thread_builder};
 
+use crate::copies::Copies;
 use crate::log::log_error;
 use crate::memory::Region;
 use crate::unwind::catch_panic;
@@ -71,6 +72,11 @@ pub(crate) struct Background {
     pub last: Option<Saving>,
     thread: Option<JoinHandle<()>>,
     snapshot: Option<MmapMut>,
+    pub copies: Copies,
+    /// The calls that are making copies. There are several if the application's code within one makes another.
+    copying_calls: usize,
+    /// An earlier failure that a begin could not return.
+    pub unheard: Option<SheafError>,
 }
 
 impl Drop for Background {
@@ -112,6 +118,7 @@ impl Background {
     /// Waits for the last save, and gives its failure unless the application has had that.
     pub fn unheard_failure(&mut self) -> Result<(), SheafError> {
         self.finish();
+        self.unheard.take().map_or(Ok(()), Err)?;
         let unheard = self.last.as_ref().filter(|last| !last.0.is_heard.load(Relaxed));
         match unheard.map(Saving::wait) {
             Some(Err(SheafError { status, message })) => Err(status.because(format!(
@@ -126,8 +133,27 @@ impl Background {
         self.thread.take().map(JoinHandle::join);
     }
 
+    /// Waits for the last save, which may be reading its [`Self::copies`], and makes room for a new call's.
+    pub fn begin_copying(&mut self) {
+        self.finish();
+        if self.copying_calls == 0 {
+            self.copies.forget();
+        }
+        self.copying_calls += 1;
+    }
+
+    /// Frees that call's copies, unless it `has_begun` a save, whose snapshot they then are.
+    pub fn end_copying(&mut self, has_begun: bool) {
+        self.copying_calls = self.copying_calls.saturating_sub(1);
+        if self.copying_calls == 0 && !has_begun {
+            self.finish();
+            self.copies.forget();
+        }
+        self.copies.free_unused();
+    }
+
     /// Waits for the last save. For a snapshot, then copies `regions` and points them at the
-    /// copies.
+    /// copies. Those that are [`Self::copies`] already stay where they are.
     ///
     /// # Safety
     /// The regions must be valid for reading.
@@ -140,10 +166,12 @@ impl Background {
         if buffers == Buffers::Lent {
             return Ok(());
         }
+        let is_original = |region: &&mut Region| !self.copies.contain(**region);
+        let regions: Vec<_> = regions.iter_mut().filter(is_original).collect();
         let room = |region: &Region| region.length.next_multiple_of(ALIGNMENT);
-        let bytes = regions.iter().map(room).fold(0, usize::saturating_add);
+        let bytes = regions.iter().map(|region| room(region)).fold(0, usize::saturating_add);
         let mut next = self.reserve(bytes).map_err(|error| error.needed_for("its snapshot"))?;
-        for region in regions.iter_mut().filter(|region| region.length > 0) {
+        for region in regions.into_iter().filter(|region| region.length > 0) {
             // SAFETY: the snapshot has room for all the regions, and no save is reading it.
             unsafe {
                 next.copy_from_nonoverlapping(region.pointer(), region.length);
@@ -201,6 +229,19 @@ mod tests {
             prepare(&mut background, &[&field], Buffers::Snapshot)[0].start,
             copies[0].start
         );
+    }
+
+    #[test]
+    fn a_bindings_copy_is_its_own_snapshot() {
+        let mut background = Background::default();
+        background.begin_copying();
+        let copy = Region::new(background.copies.reserve(100).unwrap(), 100);
+        let mut regions = [copy];
+        // SAFETY: the copy is kept.
+        unsafe { background.prepare(&mut regions, Buffers::Snapshot) }.unwrap();
+        background.end_copying(true);
+        assert_eq!(regions[0].start, copy.start);
+        assert!(background.copies.contain(copy));
     }
 
     #[test]

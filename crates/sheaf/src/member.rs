@@ -67,6 +67,8 @@ pub struct Member {
     may_work: bool,
     /// Whether the application goes on computing during calls, and so needs its cores.
     pub(crate) is_in_background: bool,
+    /// Whether the application is to be handed copies during this load.
+    pub(crate) has_copies: bool,
     /// The cores that the leader takes it to have for such work.
     offered: Option<Cores>,
     last_pieces: Option<LastPieces>,
@@ -107,6 +109,7 @@ impl Member {
             lender,
             pages,
             is_in_background: false,
+            has_copies: false,
             offered: None,
             last_pieces: None,
             leader,
@@ -241,7 +244,8 @@ impl Member {
             CallArguments::SaveArrays { declaration, .. } => Some(Box::new(declaration.clone())),
             _ => None,
         };
-        Ok((CallSummary { intent, declaration, ..summary.clone() }, table.clone()))
+        let has_copies = self.has_copies;
+        Ok((CallSummary { intent, declaration, has_copies, ..summary.clone() }, table.clone()))
     }
 
     /// Sends one batch at a time, so that this takes little memory however long the list is.

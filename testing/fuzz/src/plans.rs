@@ -76,6 +76,7 @@ fn demand(choices: &mut Choices) -> Option<CallSummary> {
         rank: Rank(0),
         intent,
         furthest: None,
+        has_copies: false,
         last_entry: LastEntry {
             rank: Rank(0),
             waited: Default::default(),

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Promises 1 and 70. add_fields adds a compiler's copy, a section of a local array, or an array that it then changes in one cell.
-Every save and load must be refused, at any size and in any state of the heap. One with a lasting array must succeed."""
+Every save must hold the cells as they were added, at any size and in any state of the heap. A load must be refused unless
+the model keeps its cells."""
 from common import HERE, attempt
 from kit import RELEASE, SCRATCH, Folder, run, verdict
 

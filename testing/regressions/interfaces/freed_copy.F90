@@ -1,4 +1,4 @@
-! add_fields adds memory that does not last, in a heap that is full of holes. Prints each call that is wrongly accepted or refused.
+! add_fields adds memory that does not last, in a heap that is full of holes. Prints each call that has the wrong status or cells.
 module fields
   use sheaf
   implicit none
@@ -18,7 +18,7 @@ contains
   subroutine add_fields(layout)
     type(sheaf_layout), intent(inout) :: layout
     real(8), allocatable, target :: work(:, :)
-    allocate(work(size(cells), 3), source=0d0)
+    allocate(work(size(cells), 3), source=1d0)
     select case (how)
     case ("copy")
       call register(layout, cells%t)
@@ -65,19 +65,31 @@ contains
     integer :: n, way, expected
     n = 2
     do while (n < 300000)
-      allocate(cells(n))
-      allocate(lasting(n), source=1d0)
+      allocate(cells(n), lasting(n))
       do way = 1, size(ways)
         how = ways(way)
-        expected = merge(SHEAF_OK, SHEAF_INVALID, how == "lasting")
+        cells%t = 1
+        lasting = 1
         number = number + 1
         call stir_the_heap(n)
         call sheaf_save(job, "sea", number, layout, status, add_fields)
-        if (status /= expected) print "(a, 2(1x, i0))", "save " // trim(how), n, status
+        if (status /= SHEAF_OK) print "(a, 2(1x, i0))", "save " // trim(how), n, status
+        lasting = 0
+        call sheaf_load(job, "sea", number, layout, status, lent=[sheaf_lend("t", lasting)])
+        if (any(lasting /= 1)) print "(a, 1x, i0)", "cells of " // trim(how), n
+
+        lasting = 2
+        number = number + 1
+        call sheaf_save(job, "sea", number, layout, status, lent=[sheaf_lend("t", lasting)])
+        lasting = 1
         newest = 0
         call stir_the_heap(n)
         call sheaf_load(job, "sea", newest, layout, status, add_fields)
+        ! The compiler copies its own copy back.
+        expected = merge(SHEAF_OK, SHEAF_INVALID, how == "lasting" .or. how == "copy")
         if (status /= expected) print "(a, 2(1x, i0))", "load " // trim(how), n, status
+        if (how == "lasting" .and. any(lasting /= 2)) print "(a, 1x, i0)", "loaded cells", n
+        if (how == "copy" .and. any(cells%t /= 2)) print "(a, 1x, i0)", "loaded copy", n
       end do
       deallocate(cells, lasting)
       n = 2 * n + 1

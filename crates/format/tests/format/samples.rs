@@ -130,6 +130,7 @@ pub fn report() -> Report {
         saved_by: Some(attempt(7)),
         arrays: Contents::default(),
         has_list: false,
+        has_copies: false,
         bytes: 3_000_000_000,
         shrinkage: 0,
         pieces: 490_000_000,

@@ -3,13 +3,10 @@
 //! [`CArray`] has the layout of the header's `sheaf_array`, and must be changed with it.
 
 use std::ffi::{c_char, c_int, c_void};
-use std::ops::Range;
 
 use sheaf_core::arrays::{Block, MAX_AXES, Order};
 use sheaf_core::table::MAX_BUFFER;
 use sheaf_core::{Checkpoint, Piece, SheafError, Status};
-use sheaf_net::{find_freed, is_on_stack, is_readable, is_static_or_on_stack};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::convert::{element, exclusive, guarded, list, text, the_job};
 use super::metadata::{CMetadata, copy_metadata};
@@ -35,6 +32,12 @@ struct CArray {
 }
 
 impl CArray {
+    /// The status of a call that it spoils.
+    fn failure(&self) -> Status {
+        let lacks_memory = !self.refusal.is_null() && self.element == -(Status::NoMemory as c_int);
+        if lacks_memory { Status::NoMemory } else { Status::Invalid }
+    }
+
     unsafe fn block(&self) -> Result<Block, String> {
         // SAFETY: the header requires a terminated string, if anything.
         let name = unsafe { text(self.name, "array name") }?;
@@ -43,21 +46,6 @@ impl CArray {
             let why = unsafe { text(self.refusal, "refusal") }?;
             return Err(format!("its array {name} {why}"));
         }
-        self.block_named(name)
-    }
-
-    /// The addresses of the block and its halo, or none unless they are on the heap.
-    fn on_heap(&self) -> Range<usize> {
-        // The call that is given a bad block reports that.
-        let bytes = self.block_named("").and_then(|block| block.memory_bytes()).unwrap_or(0);
-        let start = self.data.addr();
-        if !self.refusal.is_null() || is_static_or_on_stack(start) {
-            return 0..0;
-        }
-        start..start.saturating_add(bytes as usize)
-    }
-
-    fn block_named(&self, name: &str) -> Result<Block, String> {
         let unknown = |what, value| format!("its array {name} cannot have {what} {value}");
         let element = element(self.element).ok_or_else(|| unknown("type", self.element))?;
         let order = [Order::C, Order::Fortran].get(self.order as usize);
@@ -92,10 +80,12 @@ impl ArrayArguments<'_> {
         unsafe {
             let arrays = list(arrays, count, "arrays").map_err(invalid)?;
             ensure_room_for_blocks(count)?;
-            let blocks = arrays.iter().map(|array| Ok((array.block()?, array.data)));
+            let blocks = arrays.iter().map(|array| {
+                Ok((array.block().map_err(|why| array.failure().because(why))?, array.data))
+            });
             Ok(Self {
                 file: text(file, "file name").map_err(invalid)?,
-                blocks: blocks.collect::<Result<_, String>>().map_err(invalid)?,
+                blocks: blocks.collect::<Result<_, SheafError>>()?,
             })
         }
     }
@@ -293,31 +283,4 @@ unsafe extern "C" fn sheaf_test(job: *mut Job) -> c_int {
 unsafe extern "C" fn sheaf_wait(job: *mut Job) -> c_int {
     // SAFETY: the header's requirements are passed on.
     guarded(|| unsafe { last_save(job) }?.wait().map(drop))
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn sheaf_memory_mark(array: Option<&CArray>) -> u64 {
-    let Some(array) = array else { return 0 };
-    let bytes = array.on_heap().len();
-    if bytes == 0 {
-        return 0;
-    }
-    if !is_readable(array.data.cast(), bytes) {
-        return 1;
-    }
-    // SAFETY: the bytes are mapped, and the header requires that no other thread frees them.
-    xxh3_64(unsafe { std::slice::from_raw_parts(array.data.cast(), bytes) }).max(1)
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn sheaf_is_on_stack(address: *const c_void) -> c_int {
-    is_on_stack(address.addr()).into()
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn sheaf_find_freed(arrays: *const CArray, count: usize) -> usize {
-    // SAFETY: the header requires `count` arrays, if anything.
-    let arrays = unsafe { list(arrays, count, "arrays") }.unwrap_or_default();
-    let regions: Vec<_> = arrays.iter().map(CArray::on_heap).collect();
-    find_freed(&regions).unwrap_or(count)
 }

@@ -1,13 +1,15 @@
 //! Saving and loading named arrays, straight from and to the memory that holds them.
 //!
 //! A load has two collective steps. The first learns which checkpoint is meant and what it holds,
-//! and the second reads that very checkpoint or fails.
+//! and the second reads that very checkpoint or fails. If any rank has [copies](crate::copies), a step
+//! between them reads those.
 
-use sheaf_core::arrays::{Contents, Metadata};
-use sheaf_core::{Checkpoint, Outcome, Piece, SheafError, Status};
+use sheaf_core::arrays::{Contents, Metadata, Rows};
+use sheaf_core::{Checkpoint, Outcome, Piece, Report, SheafError, Status};
 
 use super::Job;
 use crate::blocks::{RankBlocks, call_with_rows};
+use crate::copies::Delivery;
 use crate::paging::lists_lacking;
 use crate::{CallArguments, Pinned, View, ViewMut};
 
@@ -92,6 +94,7 @@ impl Job {
         if report.has_list && self.size() > 1 {
             self.call_without_pieces(CallArguments::Barrier)?;
         }
+        self.any_rank_has_copies = report.has_copies;
         let (number, size, saved_by) = (report.checkpoint, report.file_size, report.saved_by);
         Ok(Pinned { file: file.to_owned(), number, size, arrays: report.arrays, saved_by })
     }
@@ -103,14 +106,45 @@ impl Job {
 
     /// As [`Self::load`], from a checkpoint that has been found already.
     pub fn load_pinned(&mut self, pinned: &Pinned, views: &mut [ViewMut<'_>]) -> Outcome {
-        let blocks = RankBlocks::new(views.iter().map(|view| view.0));
-        let rows = blocks.rows(&pinned.arrays, |_| true);
-        // SAFETY: the views are borrowed exclusively for the whole call.
-        let outcome = self.run(async |member| unsafe {
-            call_with_rows(member, CallArguments::LoadPinned(pinned), rows).await
-        });
+        let views = views.iter().map(|view| view.0);
+        let outcome = match std::mem::take(&mut self.any_rank_has_copies) {
+            true => self.load_copies_first(pinned, views),
+            false => self.load_rows(pinned, RankBlocks::new(views).rows(&pinned.arrays, |_| true)),
+        };
         self.loaded = outcome.is_ok().then(|| pinned.arrays.clone());
         outcome
+    }
+
+    /// Loads this rank's copies, hands them over, and then loads its other blocks.
+    ///
+    /// Handing over runs the application's code, which may fail, or write to those other blocks. So they
+    /// come last, in a step that also tells all ranks of such a failure.
+    fn load_copies_first<'a>(
+        &mut self,
+        pinned: &Pinned,
+        views: impl Iterator<Item = View<'a>> + Clone,
+    ) -> Outcome {
+        let rows_of = |job: &Self, is_copy: bool| {
+            let copies = &job.background.copies;
+            let chosen = views.clone().filter(|view| copies.contain(view.region) == is_copy);
+            RankBlocks::new(chosen).rows(&pinned.arrays, |_| true)
+        };
+        // A block that does not fit the checkpoint must fail the call before any memory is touched.
+        let others = rows_of(self, false);
+        let copies = others.as_ref().map_err(Clone::clone).and_then(|_| rows_of(self, true));
+        let first = self.load_rows(pinned, copies)?;
+
+        self.loaded = Some(pinned.arrays.clone());
+        let delivered = self.delivery.map_or(Ok(()), Delivery::run);
+        let last = self.load_rows(pinned, delivered.and(others))?;
+        Ok(Report { bytes: first.bytes + last.bytes, pieces: first.pieces + last.pieces, ..last })
+    }
+
+    fn load_rows(&mut self, pinned: &Pinned, rows: Result<Vec<Rows>, SheafError>) -> Outcome {
+        // SAFETY: the rows are those of views that `load_pinned` has borrowed exclusively.
+        self.run(async |member| unsafe {
+            call_with_rows(member, CallArguments::LoadPinned(pinned), rows).await
+        })
     }
 
     /// The metadata of the checkpoint from which arrays were last loaded, if that load succeeded.

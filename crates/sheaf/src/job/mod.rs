@@ -21,6 +21,7 @@ use sheaf_net::os::Runtime;
 use crate::array_saver::ArraySaver;
 use crate::background::Background;
 use crate::connect::{connect, connect_to_refuse};
+use crate::copies::Delivery;
 use crate::exiting::{block_on, on_a_live_thread};
 use crate::memory::{Borrowed, Checked, Region, Source};
 use crate::{CallArguments, Member, Settings};
@@ -35,6 +36,10 @@ pub struct Job {
     array_saver: Arc<ArraySaver>,
     /// The arrays and metadata of the checkpoint that was loaded last, if that load succeeded.
     pub(crate) loaded: Option<Contents>,
+    /// How to hand over the copies of the load that is under way, if it has any.
+    pub(crate) delivery: Option<Delivery>,
+    /// Whether any rank had copies when a checkpoint was last found.
+    any_rank_has_copies: bool,
     /// Whether C has it in a call. Only there can a second begin, from a signal's handler.
     pub(crate) is_in_call: Arc<AtomicBool>,
     settings: Settings,
@@ -81,6 +86,8 @@ impl Job {
             runtime: Arc::new(runtime),
             array_saver: Arc::new(ArraySaver::new(settings.rank, settings.size)),
             loaded: None,
+            delivery: None,
+            any_rank_has_copies: false,
             is_in_call: Arc::default(),
             settings: settings.clone(),
             spare: Arc::new(spare),
@@ -205,6 +212,7 @@ impl Job {
     fn run<T>(&mut self, work: impl AsyncFnOnce(&mut Member) -> T) -> T {
         self.background.finish();
         self.member.lock().is_in_background = false;
+        self.member.lock().has_copies = self.delivery.is_some();
         self.spare.free_during(|| block_on(&self.runtime, work(&mut self.member.lock())))
     }
 

@@ -1,0 +1,181 @@
+//! What the Fortran module cannot do in Fortran. `include/sheaf.h` does not declare these, and
+//! `bindings/fortran/sheaf.f90` is their only caller.
+//!
+//! Only `sheaf_fortran_fail` changes what `sheaf_last_error` gives.
+
+use std::ffi::{c_char, c_int, c_void};
+use std::ptr;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+use sheaf_core::comm::Failure;
+use sheaf_core::{SheafError, Status};
+use sheaf_net::{ensure_room, is_static};
+
+use super::convert::{guarded, text};
+use crate::Job;
+use crate::cells::{Cells, MOST_AXES, find_sharing};
+use crate::copies::{Deliver, Delivery};
+use crate::unwind::catch_panic;
+
+/// The start of a `CFI_cdesc_t`. The standard leaves the rest of it to each compiler.
+#[repr(C)]
+struct Descriptor {
+    base_address: *mut c_void,
+    element_length: usize,
+}
+
+/// `CFI_address`, from the library of the compiler that has made the descriptor.
+type AddressOf = unsafe extern "C" fn(*const Descriptor, subscripts: *const isize) -> *mut c_void;
+
+/// Gives `failure` if `work` panics.
+fn or_else<T>(failure: T, work: impl FnOnce() -> T) -> T {
+    catch_panic(|| Ok(work())).unwrap_or(failure)
+}
+
+/// Runs `work`, unless there is no job or it is within another call. The call that follows reports that.
+unsafe fn with_job<T>(job: *mut Job, work: impl FnOnce(&mut Job) -> T) -> Option<T> {
+    // SAFETY: the module gives a job from `sheaf_join`, if anything. This field never changes.
+    let is_in_call = (!job.is_null()).then(|| unsafe { (*job).is_in_call.clone() })?;
+    if is_in_call.swap(true, Acquire) {
+        return None;
+    }
+    // SAFETY: no other call has the job.
+    let result = or_else(None, || Some(work(unsafe { &mut *job })));
+    is_in_call.store(false, Release);
+    result
+}
+
+/// The error that has this status in the header.
+unsafe fn error(status: c_int, why: *const c_char) -> SheafError {
+    let status = SheafError::from_code(status as u8).status;
+    // SAFETY: the module gives a terminated string.
+    status.because(unsafe { text(why, "error") }.unwrap_or_default())
+}
+
+/// Completes `cells`, which has the axes and the extents of `data`. Gives 1 if they are contiguous.
+///
+/// Each stride is the distance between two cells, as the compiler's own library finds them.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_fortran_locate(
+    descriptor: *const Descriptor,
+    address_of: AddressOf,
+    cells: &mut Cells,
+) -> c_int {
+    // SAFETY: the compiler passes a descriptor.
+    let data = unsafe { &*descriptor };
+    or_else(0, || {
+        cells.first = data.base_address.expose_provenance();
+        cells.width = data.element_length;
+        if cells.extents[..cells.axes].contains(&0) {
+            return 1;
+        }
+        let mut subscripts = [0; MOST_AXES];
+        for axis in (0..cells.axes).filter(|axis| cells.extents[*axis] > 1) {
+            // SAFETY: the dummy argument is no pointer, so its subscripts count from 0.
+            let [first, second] = [0, 1].map(|subscript| unsafe {
+                subscripts[axis] = subscript;
+                address_of(descriptor, subscripts.as_ptr()).addr()
+            });
+            subscripts[axis] = 0;
+            cells.strides[axis] = second.wrapping_sub(first).cast_signed();
+        }
+        cells.are_contiguous().into()
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn sheaf_fortran_is_static(address: usize) -> c_int {
+    is_static(address).into()
+}
+
+/// Copies the first `bytes` of `cells` to `packed`.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_fortran_pack(cells: &Cells, packed: *mut u8, bytes: usize) {
+    if bytes > 0 {
+        // SAFETY: the module names a variable that is alive, and has room for `bytes`.
+        or_else((), || unsafe { cells.pack(std::slice::from_raw_parts_mut(packed, bytes)) });
+    }
+}
+
+/// Copies `bytes` from `packed` to `cells`. Gives 1 if that has changed any.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_fortran_unpack(cells: &Cells, packed: *mut u8, bytes: usize) -> c_int {
+    // SAFETY: as for packing.
+    let unpack = || unsafe { cells.unpack(std::slice::from_raw_parts_mut(packed, bytes)) };
+    (bytes > 0 && or_else(true, unpack)).into()
+}
+
+/// Stores in `pair` the places, from 1, of two of `all` that share memory although one `needs_own`, or
+/// zeros. Gives a status.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_fortran_find_sharing(
+    all: *const Cells,
+    needs_own: *const c_int,
+    count: usize,
+    pair: &mut [usize; 2],
+) -> c_int {
+    if ensure_room(count.saturating_mul(size_of::<Cells>())).is_err() {
+        return Status::NoMemory as c_int;
+    }
+    // SAFETY: the module gives two lists of `count`, which is not 0.
+    let (all, needs_own) = unsafe {
+        (std::slice::from_raw_parts(all, count), std::slice::from_raw_parts(needs_own, count))
+    };
+    or_else(Status::Invalid as c_int, || {
+        let found = find_sharing(all, |at| needs_own[at] != 0);
+        *pair = found.map_or([0; 2], |found| found.map(|at| at + 1));
+        0
+    })
+}
+
+/// Begins a save or a load that may make copies. Waits for the save that is reading the last ones.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_fortran_begin_call(job: *mut Job) {
+    // SAFETY: the module's promise is passed on.
+    unsafe { with_job(job, |job| job.background.begin_copying()) };
+}
+
+/// Room for a copy, which lasts until the call has ended. Null if there is no memory or no job.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_fortran_reserve(job: *mut Job, bytes: usize) -> *mut u8 {
+    // SAFETY: the module's promise is passed on.
+    let room = unsafe { with_job(job, |job| job.background.copies.reserve(bytes).ok()) };
+    room.flatten().unwrap_or(ptr::null_mut())
+}
+
+/// Has this call's load run `deliver` once its copies are filled, and before it fills anything else.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_fortran_deliver_by(
+    job: *mut Job,
+    deliver: Deliver,
+    context: *mut c_void,
+) {
+    // SAFETY: the module's promise is passed on, and it keeps `context` until the call has ended.
+    unsafe { with_job(job, |job| job.delivery = Some(Delivery::new(deliver, context))) };
+}
+
+/// Ends what `sheaf_fortran_begin_call` began. The copies are freed, unless a save `has_begun` on them.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_fortran_end_call(job: *mut Job, has_begun: c_int) {
+    let end = |job: &mut Job| {
+        job.delivery = None;
+        job.background.end_copying(has_begun != 0);
+    };
+    // SAFETY: the module's promise is passed on.
+    unsafe { with_job(job, end) };
+}
+
+/// Gives back the failure that a begin has returned, for a caller that did not ask for its status.
+/// The next begin or the leave then returns it.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_fortran_keep_failure(job: *mut Job, status: c_int, why: *const c_char) {
+    // SAFETY: the module's promises are passed on.
+    unsafe { with_job(job, |job| job.background.unheard = Some(error(status, why))) };
+}
+
+/// Returns `status`, and has `sheaf_last_error` give `why`.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_fortran_fail(status: c_int, why: *const c_char) -> c_int {
+    // SAFETY: the module's promise is passed on.
+    guarded(|| Err(unsafe { error(status, why) }))
+}
