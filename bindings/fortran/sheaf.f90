@@ -979,7 +979,7 @@ contains
     call find_sharing(variables, is_chosen, is_chosen, pair, status)
     if (status /= SHEAF_OK) then
       variables(1)%array%type = -status
-      call refuse(variables(1), "cannot be compared with the others, for lack of memory")
+      call refuse(variables(1), "finds no memory to be compared with the others")
     else if (pair(1) /= 0) then
       call refuse(variables(pair(2)), "shares memory with " // name_of(variables(pair(1))) // &
         ". Give each a variable of its own, or add them in add_fields, which copies")

@@ -13,7 +13,8 @@ HEAPS = {
     "glibc without trimming": {"MALLOC_MMAP_MAX_": "0", "MALLOC_TRIM_THRESHOLD_": "-1", "MALLOC_TOP_PAD_": str(128 << 20)},
 }
 for allocator in "jemalloc", "tcmalloc_minimal":
-    HEAPS |= {allocator: {"LD_PRELOAD": path} for path in glob.glob(f"/usr/lib/*/lib{allocator}.so.?")}
+    for path in glob.glob(f"/usr/lib/*/lib{allocator}.so.?"):
+        HEAPS[allocator] = {"LD_PRELOAD": path}
 
 
 def build(compiler, source, *flags):

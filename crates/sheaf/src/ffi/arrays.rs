@@ -7,6 +7,7 @@ use std::ffi::{c_char, c_int, c_void};
 use sheaf_core::arrays::{Block, MAX_AXES, Order};
 use sheaf_core::table::MAX_BUFFER;
 use sheaf_core::{Checkpoint, Piece, SheafError, Status};
+use sheaf_export::c_function;
 
 use super::convert::{element, exclusive, guarded, list, text, the_job};
 use super::metadata::{CMetadata, copy_metadata};
@@ -107,7 +108,7 @@ fn buffers(mode: c_int) -> Result<Buffers, SheafError> {
         .ok_or_else(|| invalid(format!("its mode {mode} is neither SHEAF_LEND nor SHEAF_SNAPSHOT")))
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_save(
     job: *mut Job,
     file: *const c_char,
@@ -119,7 +120,7 @@ unsafe extern "C" fn sheaf_save(
     unsafe { sheaf_save_with(job, file, checkpoint, arrays, count, std::ptr::null()) }
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_save_with(
     job: *mut Job,
     file: *const c_char,
@@ -147,7 +148,7 @@ unsafe extern "C" fn sheaf_save_with(
     unsafe { exclusive(job, call) }
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_load(
     job: *mut Job,
     file: *const c_char,
@@ -194,7 +195,7 @@ unsafe fn begin(
     unsafe { exclusive(job, call) }
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_begin_save(
     job: *mut Job,
     file: *const c_char,
@@ -207,7 +208,7 @@ unsafe extern "C" fn sheaf_begin_save(
     unsafe { sheaf_begin_save_with(job, file, checkpoint, arrays, count, std::ptr::null(), mode) }
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_begin_save_with(
     job: *mut Job,
     file: *const c_char,
@@ -229,7 +230,7 @@ unsafe extern "C" fn sheaf_begin_save_with(
     }
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_begin_write(
     job: *mut Job,
     file: *const c_char,
@@ -273,13 +274,13 @@ unsafe fn last_save<'a>(job: *mut Job) -> Result<&'a Saving, SheafError> {
     last.ok_or_else(|| Status::Invalid.because("no save has begun"))
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = 0)]
 unsafe extern "C" fn sheaf_test(job: *mut Job) -> c_int {
     // SAFETY: the header's requirements are passed on.
     unsafe { last_save(job) }.map_or(true, Saving::has_ended).into()
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn sheaf_wait(job: *mut Job) -> c_int {
     // SAFETY: the header's requirements are passed on.
     guarded(|| unsafe { last_save(job) }?.wait().map(drop))
