@@ -59,22 +59,22 @@ unsafe extern "C" fn sheaf_fortran_locate(
 ) -> c_int {
     // SAFETY: the compiler passes a descriptor.
     let data = unsafe { &*descriptor };
-        cells.first = data.base_address.expose_provenance();
-        cells.width = data.element_length;
-        if cells.extents[..cells.axes].contains(&0) {
-            return 1;
-        }
-        let mut subscripts = [0; MOST_AXES];
-        for axis in (0..cells.axes).filter(|axis| cells.extents[*axis] > 1) {
-            // SAFETY: the dummy argument is no pointer, so its subscripts count from 0.
-            let [first, second] = [0, 1].map(|subscript| unsafe {
-                subscripts[axis] = subscript;
-                address_of(descriptor, subscripts.as_ptr()).addr()
-            });
-            subscripts[axis] = 0;
-            cells.strides[axis] = second.wrapping_sub(first).cast_signed();
-        }
-        cells.are_contiguous().into()
+    cells.first = data.base_address.expose_provenance();
+    cells.width = data.element_length;
+    if cells.extents[..cells.axes].contains(&0) {
+        return 1;
+    }
+    let mut subscripts = [0; MOST_AXES];
+    for axis in (0..cells.axes).filter(|axis| cells.extents[*axis] > 1) {
+        // SAFETY: the dummy argument is no pointer, so its subscripts count from 0.
+        let [first, second] = [0, 1].map(|subscript| unsafe {
+            subscripts[axis] = subscript;
+            address_of(descriptor, subscripts.as_ptr()).addr()
+        });
+        subscripts[axis] = 0;
+        cells.strides[axis] = second.wrapping_sub(first).cast_signed();
+    }
+    cells.are_contiguous().into()
 }
 
 #[c_function(on_panic = 0)]
@@ -115,9 +115,9 @@ unsafe extern "C" fn sheaf_fortran_find_sharing(
     let (all, needs_own) = unsafe {
         (std::slice::from_raw_parts(all, count), std::slice::from_raw_parts(needs_own, count))
     };
-        let found = find_sharing(all, |at| needs_own[at] != 0);
-        *pair = found.map_or([0; 2], |found| found.map(|at| at + 1));
-        0
+    let found = find_sharing(all, |at| needs_own[at] != 0);
+    *pair = found.map_or([0; 2], |found| found.map(|at| at + 1));
+    0
 }
 
 /// Begins a save or a load that may make copies. Waits for the save that is reading the last ones.
