@@ -447,13 +447,14 @@ class Settings(Writers):
             from mpi4py import MPI
             world = MPI.COMM_WORLD
             if world.rank == 1:
-                own = MPI.File.Open(MPI.COMM_SELF, "./" * 105 + "state", MPI.MODE_RDWR)
+                own = MPI.File.Open(MPI.COMM_SELF, "sub/../" * 29 + "state", MPI.MODE_RDWR)
             common = MPI.File.Open(world, "./state", MPI.MODE_RDWR)
             common.Write_at_all(1 + world.rank, b"a")
             if world.rank == 1:
                 own.Write_at(0, b"H"), own.Close(), os._exit(1)
             world.Barrier()"""
         self.file.write_text("oooo")
+        (self.dir / "sub").mkdir()
         said = self.launch("openmpi", 2, sys.executable, "-c", script).communicate(timeout=TIMEOUT)[1]
         self.assertIn("is left to MPI", said)
         self.assertEqual(self.file.read_text()[0], "H")
