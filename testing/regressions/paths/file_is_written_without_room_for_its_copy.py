@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Promise 48. A disk has no room for a file twice, so there can be neither a draft nor a copy. The save must fail with MPI_ERR_NO_SPACE
-and leave the file, with nothing that stops a restart. A handle for writing must still read, and the save must succeed once there is room."""
+and leave the file, with nothing that stops a restart. A handle for writing must still read, and with room the save must succeed."""
 from rig import MiB, Mpi, require, runs, small_disk, verdict
 
 SAVE = "open,0,world,w,rst resize,0,0 write,0,a,0,8 close,0"
