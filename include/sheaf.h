@@ -104,14 +104,47 @@ typedef struct {
     const char *refusal; /* for bindings: if not NULL, the call fails on all ranks with this text */
 } sheaf_array;
 
+/* Which cells of an unstructured mesh this rank holds, by their ids. 0 is no map. */
+typedef uint64_t sheaf_map;
+
+/* Makes a map of `count` ids, in the order of this rank's memory. This is not collective.
+ *
+ * Ids count from 0. A negative one marks padding, which is neither saved nor loaded. A save takes
+ * the first `owned` cells, and a load fills all, so the rest can be ghosts. Any number of arrays
+ * share one map. An id that is out of range, or owned twice, fails the save on all ranks. */
+int sheaf_map_new(const int64_t *ids, size_t count, size_t owned, sheaf_map *map);
+
+/* A save that has begun keeps what it needs of the map. 0 is allowed. */
+void sheaf_map_free(sheaf_map map);
+
+#define SHEAF_MAPPED UINT64_C(0x80000000006d6170)
+
+/* Says that this rank holds `array` by `map`, whose ids count through `axes` adjacent axes from
+ * `axis` on, in the array's order. `data` then has one axis, as long as the map, in their place,
+ * and the whole of every other axis, with no halo. Such an array inherits nothing. However an array
+ * was saved, it loads by any map or block. */
+static inline void sheaf_array_by_map(sheaf_array *array, sheaf_map map, int axis, int axes) {
+    if (axis < 0 || axes < 1 || axes > array->axes - axis || array->axes > SHEAF_MAX_AXES) {
+        array->refusal = "does not have the axes that its map is for";
+        return;
+    }
+    array->replicated = 0;
+    for (int each = 0; each < array->axes; each++) {
+        int is_mapped = each >= axis && each < axis + axes;
+        array->start[each] = is_mapped ? map : 0;
+        array->count[each] = is_mapped ? SHEAF_MAPPED : array->shape[each];
+    }
+}
+
 /* Saves a checkpoint of arrays, with their names, types and shapes, as sheaf_write_all does pieces.
  *
  * A rank lists only the arrays that it has, and may list several blocks of one. The checkpoint has
  * all that any rank lists, and ranks that list the same one must agree on it.
  *
  * If every rank lists an array, if only with a count of 0, then cells that none holds keep their
- * values if the previous checkpoint had the same arrays, and are otherwise zero. An array that some
- * rank omits must be covered by the others, or have a _FillValue attribute, which the rest then has.
+ * values if the previous checkpoint had the same arrays. A cell that no save has held has the
+ * array's _FillValue attribute, or is zero. An array that some rank omits inherits nothing. It must
+ * be covered by the others, or have a _FillValue.
  *
  * A replicated array whose bytes differ between ranks is SHEAF_INVALID. */
 int sheaf_save(sheaf_job *job, const char *file, uint64_t checkpoint, const sheaf_array *arrays,

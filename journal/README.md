@@ -113,6 +113,7 @@ Older entries use words that the code has since dropped:
 | entry | decision |
 | --- | --- |
 | [arrays](arrays.md) | The list of a checkpoint's arrays is stored beside its manifest |
+| [fills-and-maps](fills-and-maps.md) | A fill value is a layer of the manifest, and a map is a kind of block |
 | [coupled-models](coupled-models.md) | Each rank guesses where the arrays lie, and the root saves only if all have guessed right |
 | [file-names](file-names.md) | One file has one name, and a staged restart is never taken for nothing |
 | [settings](settings.md) | Settings are read in one place, as people type them |

@@ -5,6 +5,12 @@ That build and the changes named here were steps on the way to 2622b70, and are 
 Most of the folder's checks were then [made strict again](folder-directories.md), and the end of [review 7](review-7.md) says which. The disks of `crawling` still
 take their calls in order.
 
+## Fills
+
+| test | change | verdict |
+| --- | --- | --- |
+| the surveys of `inventory_tests.rs` | ranks no longer write the gaps, and survey one array only to name a missing cell. The tests ask that every cell be held or in exactly one gap, of one array and not two. `components.rs`, which checks the filled cells, is unchanged | the same claim, of what is left |
+
 ## Weaker, and not justified
 
 **A draft may get `SHEAF_CORRUPT` if any checkpoint of its file was ever damaged** (`has_damage`, in `check/history/directories.rs`). Promise 10: damage

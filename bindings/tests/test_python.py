@@ -77,6 +77,37 @@ class Python(ClusterTest):
         self.job.save("f", 1, {}, {"words": [np.uint64(2**60 + 1), 1, True]})
         self.assertEqual(self.job.find("f").attrs["words"].tolist(), [2**60 + 1, 1, 1])
 
+    def test_cells_that_are_saved_by_a_map_are_loaded_by_any_map_or_block(self):
+        whole = np.arange(24.0).reshape(2, 3, 4)
+        for number, order in enumerate("CF", 1):
+            columns = whole.reshape(2, 12, order=order)
+            halves = [sheaf.Map([7, -1, 8, 2, 11], owned=4), sheaf.Map(np.array([0, 5], np.uint8))]
+            held = [np.array(columns[:, ids], order=order) for ids in ([7, 0, 8, 2, 0], [0, 5])]
+            attrs = [{"_FillValue": -9}, {}]
+            blocks = [sheaf.Block(data, whole.shape, map=cells, axis=(1, 2), order=order, attrs=own)
+                      for data, cells, own in zip(held, halves, attrs)]
+            self.job.save("f", number, {"t": blocks})
+            expected = np.where(np.isin(np.arange(12), [7, 8, 2, 0, 5]), columns, -9)
+            assert_equal(sheaf.load("f")["t"], expected.reshape(2, 3, 4, order=order))
+            back = np.full((2, 4), -1.0, order=order)
+            other = sheaf.Map([8, 11, -3, 8], owned=1)
+            self.job.load_into("f", {"t": sheaf.Block(back, whole.shape, map=other, axis=(-2, -1), order=order)})
+            assert_equal(back, [[row[8], -9, -1, row[8]] for row in columns])
+
+    def test_a_mistake_in_a_map_is_named(self):
+        for words, ids, more in [
+            ("cell 6", [1, 6], {}),
+            (r"cell \[0, 1\], counted from 0, of t", [1, 1], {}),
+            ("integers", [1.5, 2], {}),
+            ("out of range", np.array([1, 2**63], np.uint64), {}),
+            (r"needs \(2, 3\)", [1, 2, 3], {}),
+            ("needs an axis", [1, 2], {"axis": None}),
+            ("adjacent", [1, 2], {"axis": 2}),
+            ("no start or halo", [1, 2], {"halo": 1}),
+        ]:
+            block = sheaf.Block(np.ones((2, 2)), (2, 6), map=sheaf.Map(ids), **{"axis": 1} | more)
+            self.assertRaisesRegex(sheaf.Invalid, words, self.job.save, "f", 1, {"t": block})
+
     def test_a_block_is_loaded_inside_its_halo(self):
         whole, mine = np.asfortranarray(np.arange(30).reshape(5, 6)), np.full((4, 5), -1, order="F")
         self.job.save("f", 1, {"a": whole})

@@ -56,6 +56,10 @@ in_both_formats! {
         survivors_learn_that_a_rank_died_and_the_name_serves_again,
         other_launchers_variables_are_understood,
         a_crowded_node_stays_within_its_memory;
+    maps:
+        a_masked_mesh_restarts_on_another_map_and_every_reader_sees_its_fill_value,
+        a_cell_that_no_save_has_held_has_the_fill_value_and_any_other_is_inherited,
+        an_id_that_is_out_of_range_or_owned_twice_is_named_on_all_ranks;
     components:
         components_save_one_checkpoint_with_all_that_any_rank_lists,
         an_omitted_array_inherits_nothing_and_its_gaps_need_a_fill_value,

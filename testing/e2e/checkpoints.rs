@@ -136,7 +136,7 @@ fn only_the_cluster_file_and_its_own_key_let_a_client_in() {
     let (rig, elsewhere) = (Rig::new(), tempfile::tempdir_in(SCRATCH).unwrap());
     let (file, secret) = (elsewhere.path().join(CLUSTER_FILE), elsewhere.path().join("secret"));
     let join =
-        || NodeRanks::whole(&file, 2, 2).in_threads(|it| Job::join_with(&it).map(Job::leave));
+        || NodeRanks::whole(&file, 2, 2).in_threads(|it| Job::join_with(&it).and_then(Job::leave));
     let all_refused = |status| join().into_iter().for_each(|joined| _ = refused(joined, status));
     all_refused(Status::Invalid);
 
@@ -155,7 +155,8 @@ fn only_the_cluster_file_and_its_own_key_let_a_client_in() {
 fn joining_needs_a_catalog() {
     let rig = Rig::new();
     rig.kill(Role::Catalog.number(0)).unwrap();
-    for joined in rig.share(2).in_threads(|settings| Job::join_with(&settings).map(Job::leave)) {
+    for joined in rig.share(2).in_threads(|settings| Job::join_with(&settings).and_then(Job::leave))
+    {
         refused(joined, Status::Unavailable);
     }
 }

@@ -166,7 +166,8 @@ fn bad_settings_are_refused() {
     for (name, word) in [("absent", "does not exist"), ("file", "Not a directory")] {
         let share =
             NodeRanks::whole(Location::Folder(rig.dir().join(name), <_>::default(), None), 4, 2);
-        let joined = agreed(share.in_threads(|settings| Job::join_with(&settings).map(Job::leave)));
+        let joined =
+            agreed(share.in_threads(|settings| Job::join_with(&settings).and_then(Job::leave)));
         mentions(&refused(joined, Status::Invalid), &[word]);
     }
 }

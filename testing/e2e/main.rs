@@ -41,6 +41,7 @@ mod joining;
 mod launcher;
 mod long_lists;
 mod looking;
+mod maps;
 mod metadata;
 mod mount;
 mod mount_faults;

@@ -120,7 +120,7 @@ fn an_empty_and_a_lagging_server_do_not_outvote_the_one_that_has_a_commit() {
     rig.revive(&[catalog, emptied, lagging]).unwrap();
     // Each of these is a change in the catalog, which would make its history the longest.
     for _ in 0..5 {
-        rig.share(1).in_threads(|settings| drop(Job::join_with(&settings).map(Job::leave)));
+        rig.share(1).in_threads(|settings| drop(Job::join_with(&settings).and_then(Job::leave)));
     }
     rig.revive(&[faithful]).unwrap();
     succeeds(&mut rig.sheaf("recover"));

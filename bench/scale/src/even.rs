@@ -157,5 +157,5 @@ fn image_of(cluster: &Cluster, saved: &[NodeCell]) -> Manifest {
             bands.push(Band::new(vec![*range], vec![Member { segment, owner: Some(*owner) }]));
         }
     }
-    Manifest { layers: vec![layer_of(bands.into_iter())] }
+    Manifest::unfilled(vec![layer_of(bands.into_iter())])
 }

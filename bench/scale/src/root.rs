@@ -130,7 +130,7 @@ impl Plan {
                 written.insert(number, segments.into_iter().map(band));
             }
         }
-        Manifest { layers: vec![layer_of(written.into_values().flatten())] }
+        Manifest::unfilled(vec![layer_of(written.into_values().flatten())])
     }
 
     fn make_durable(&mut self, manifest: &Manifest) {

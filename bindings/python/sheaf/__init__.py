@@ -24,6 +24,7 @@ from ._errors import (
 )
 from ._file import File
 from ._job import Checkpoint, Cluster, Job, Saving
+from ._map import Map
 from ._metadata import Attrs
 
 __all__ = [
@@ -39,6 +40,7 @@ __all__ = [
     "File",
     "Invalid",
     "Job",
+    "Map",
     "NoMemory",
     "NoSpace",
     "NotCommitted",

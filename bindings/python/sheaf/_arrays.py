@@ -1,12 +1,14 @@
 """Numpy arrays as blocks. Nothing here copies an array: what would need that is an error."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Literal, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
+from . import _native
+from ._map import Map, native_mapping
 from ._metadata import Attrs, PlainMetadata, plain_attrs, plain_dims
 
 Order: TypeAlias = Literal["C", "F"]
@@ -19,15 +21,21 @@ class Block:
     `data` is contiguous in `order`, and includes the halo, which is neither saved nor loaded.
     `halo` gives the cells at each end of every axis, or a (before, after) pair for each axis.
     `dims` has a name for each axis, and `attrs` the array's attributes. Ranks that give one must agree.
+
+    A block with a `map` has no start and no halo. The map's ids count through `axis`, or through a
+    tuple of adjacent axes in the array's order. `data` has one axis, as long as the map, in their
+    place, and the whole of every other axis.
     """
 
     data: NDArray[Any]
     shape: Sequence[int]
-    start: Sequence[int]
+    start: Sequence[int] | None = None
     halo: int | Sequence[tuple[int, int]] = 0
     order: Order = "C"
     dims: Sequence[str] = ()
     attrs: Attrs = field(default_factory=dict)
+    map: Map | None = None
+    axis: int | Sequence[int] | None = None
 
 
 @dataclass(frozen=True)
@@ -39,8 +47,8 @@ class Whole:
     attrs: Attrs = field(default_factory=dict)
 
 
-# A plain array or a numpy scalar is whole, and the same on every rank.
-Arrays: TypeAlias = Mapping[str, Block | Whole | NDArray[Any] | np.generic]
+# A plain array or a numpy scalar is whole, and the same on every rank. A list of blocks stands for one.
+Arrays: TypeAlias = Mapping[str, Block | Sequence[Block] | Whole | NDArray[Any] | np.generic]
 
 
 @dataclass(frozen=True)
@@ -63,13 +71,14 @@ class NativeBlock(NamedTuple):
     part: tuple[list[int], list[int]] | None
     halo: tuple[list[int], list[int]]
     memory: memoryview
+    mapping: tuple[_native.Map, int, int] | None = None
 
 
 def describe(arrays: Arrays, stored: Mapping[str, Stored] | None = None) -> list[NativeBlock]:
     """The blocks for a save, or for a load from `stored` arrays."""
     return [
         _part(name, value) if isinstance(value, Block) else _whole(name, value, stored or {})
-        for name, value in arrays.items()
+        for name, value in _one_by_one(arrays)
     ]
 
 
@@ -77,10 +86,19 @@ def describe_metadata(arrays: Arrays, attrs: Attrs | None) -> PlainMetadata:
     """The dimension names and attributes for a save."""
     of_arrays = [
         (name, plain_dims(name, value.dims), plain_attrs(value.attrs))
-        for name, value in arrays.items()
+        for name, value in _one_by_one(arrays)
         if isinstance(value, Block | Whole)
     ]
     return plain_attrs(attrs or {}), of_arrays
+
+
+def _one_by_one(arrays: Arrays) -> Iterator[tuple[str, Any]]:
+    """Each array with its name, and each block of a list."""
+    for name, value in arrays.items():
+        if isinstance(value, list | tuple) and all(isinstance(item, Block) for item in value):
+            yield from ((name, block) for block in value)
+        else:
+            yield name, value
 
 
 def _whole(
@@ -95,7 +113,22 @@ def _whole(
     return NativeBlock(name, element, is_fortran, list(data.shape), None, (zeros, zeros), memory)
 
 
+def _mapped(name: str, block: Block, cells: Map) -> NativeBlock:
+    element, shape = _element(name, block.data), list(block.shape)
+    if block.start is not None or np.any(block.halo):
+        raise ValueError(f"its array {name} has a map, and so no start or halo; list ghosts in the map")
+    if any(length < 0 for length in shape):
+        raise ValueError(f"its array {name} has a negative extent")
+    mapping = native_mapping(name, cells, block.axis, shape, block.data.shape)
+    zeros, memory = [0] * len(shape), _memory(name, block.data, block.order)
+    return NativeBlock(name, element, block.order == "F", shape, None, (zeros, zeros), memory, mapping)
+
+
 def _part(name: str, block: Block) -> NativeBlock:
+    if block.map is not None:
+        return _mapped(name, block, block.map)
+    if block.start is None or block.axis is not None:
+        raise ValueError(f"its array {name} needs either a start, or a map and its axis")
     data, element = block.data, _element(name, block.data)
     halo = [(block.halo, block.halo)] * data.ndim if isinstance(block.halo, int) else block.halo
     if {len(block.shape), len(block.start), len(halo)} != {data.ndim}:

@@ -4,6 +4,9 @@ from pathlib import Path
 from ._arrays import NativeBlock
 from ._metadata import PlainMetadata
 
+class Map:
+    def __new__(cls, ids: ReadableBuffer, owned: int) -> Map: ...
+
 class Pinned:
     @property
     def number(self) -> int: ...

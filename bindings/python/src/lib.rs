@@ -51,6 +51,8 @@ struct NativeBlock {
     shape: Vec<u64>,
     part: Option<(Vec<u64>, Vec<u64>)>,
     halo: (Vec<u64>, Vec<u64>),
+    /// A map, and the first and the end of the axes through which its ids count.
+    mapping: Option<(Py<Map>, usize, usize)>,
     memory: PyBuffer<u8>,
 }
 
@@ -62,6 +64,9 @@ impl NativeBlock {
         let order = if self.is_fortran { Order::Fortran } else { Order::C };
         let block = Block::whole(name, known.ok_or_else(unknown)?, order, shape);
         let block = block.halo(&halo.0, &halo.1);
+        if let Some((map, first, end)) = &self.mapping {
+            return Ok(block.by_map(&map.get().0, *first..*end));
+        }
         Ok(part.iter().fold(block, |block, (start, count)| block.part(start, count)))
     }
 }
@@ -79,6 +84,25 @@ fn with_views<T>(
         Ok(unsafe { View::from_raw(block, start, bytes) })
     });
     call(views.collect::<PyResult<_>>()?)
+}
+
+#[pyclass(frozen)]
+struct Map(sheaf::Map);
+
+#[pymethods]
+impl Map {
+    #[new]
+    fn new(ids: PyBuffer<i64>, owned: usize) -> PyResult<Self> {
+        if !ids.is_c_contiguous() {
+            return Err(PyValueError::new_err("its ids are not contiguous"));
+        }
+        let ids: &[i64] = match ids.item_count() {
+            0 => &[],
+            // SAFETY: the buffer is held, has so many aligned ids, and the interpreter's lock is kept.
+            count => unsafe { std::slice::from_raw_parts(ids.buf_ptr().cast(), count) },
+        };
+        sheaf::new_map(ids, owned).map(Self).map_err(memory_error)
+    }
 }
 
 #[pyclass(frozen)]
@@ -404,5 +428,5 @@ fn store_path() -> Option<PathBuf> {
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Job, Pinned, Saving, store_path};
+    use super::{Job, Map, Pinned, Saving, store_path};
 }

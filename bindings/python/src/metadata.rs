@@ -51,7 +51,12 @@ impl From<PlainMetadata> for Metadata {
         let mut metadata = Self::default();
         set_all(&mut metadata.attributes, attributes);
         for (name, dimensions, attributes) in arrays {
-            set_all(&mut metadata.array_mut(&name).dimensions(dimensions).attributes, attributes);
+            let array = metadata.array_mut(&name);
+            // Of several blocks of one array, only one need give them.
+            if !dimensions.is_empty() {
+                array.dimensions(dimensions);
+            }
+            set_all(&mut array.attributes, attributes);
         }
         metadata
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::try_join;
-use sheaf_core::arrays::{Contents, Inventory};
+use sheaf_core::arrays::{Contents, Inventory, Unheld};
 use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
 use sheaf_core::folder::Format;
 use sheaf_core::image::{Manifest, Root, Segment};
@@ -13,6 +13,7 @@ use sheaf_core::layers::stack;
 use sheaf_core::message::aggregator::{Done, Task};
 use sheaf_core::message::post::Pass;
 use sheaf_core::numbers::is_out_of_service;
+use sheaf_core::overlap;
 use sheaf_core::plan::Domains;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
@@ -70,6 +71,7 @@ struct NewCheckpoint {
     /// Whether undeclared bytes keep their values, or become zero.
     inherit: bool,
     arrays: Contents,
+    unheld: Unheld,
 }
 
 /// A call that is in progress.
@@ -115,8 +117,10 @@ impl<'a> RunningCall<'a> {
         (self.attempt.report.bytes, self.attempt.report.pieces) = (summary.bytes, summary.pieces);
         match summary.intent.clone() {
             Intent::Save { file, number, size, inherit, arrays } => {
-                self.save_and_commit(summary, NewCheckpoint { file, number, size, inherit, arrays })
-                    .await
+                // An imported file has zeros in its holes, whatever the fill values of its arrays.
+                let unheld = Unheld::default();
+                let new = NewCheckpoint { file, number, size, inherit, arrays, unheld };
+                self.save_and_commit(summary, new).await
             }
             Intent::SaveArrays { file, number } => {
                 let unlisted =
@@ -132,9 +136,14 @@ impl<'a> RunningCall<'a> {
                     return Ok(self.hand_back(inventory).await);
                 }
                 let arrays = inventory.contents().clone();
-                let new =
-                    NewCheckpoint { file, number, size: arrays.file_size(), inherit: true, arrays };
-                self.save_and_commit(summary, new).await
+                let size = arrays.file_size();
+                let unheld = Unheld::of(&inventory);
+                let new = NewCheckpoint { file, number, size, inherit: true, arrays, unheld };
+                let saved = self.save_and_commit(summary, new).await;
+                saved.map_err(|error| match overlap::shared_byte(&error) {
+                    Some(offset) => inventory.contents().name_shared_cell(error, offset),
+                    None => error,
+                })
             }
             Intent::Load { file, number, saved_by, only_finds } => {
                 let file = self.attempt.stored_name(&file).await?;
@@ -169,7 +178,7 @@ impl<'a> RunningCall<'a> {
         summary: CallSummary,
         new: NewCheckpoint,
     ) -> Result<Outcome, SheafError> {
-        let NewCheckpoint { file, number, size, inherit, arrays } = new;
+        let NewCheckpoint { file, number, size, inherit, arrays, unheld } = new;
         let lease = self.attempt.lease();
         let file = self.attempt.stored_name(&file).await?;
         // Pieces that add up to the whole file leave nothing to inherit, or else overlap.
@@ -189,7 +198,7 @@ impl<'a> RunningCall<'a> {
             }
             let intent = SaveIntent { file: &file, size, arrays: &arrays, inherits };
             self.attempt.context.backend.begin_save(&mut self.attempt, intent).await?;
-            self.save_over(&file, summary, size, &arrays, inherited).await
+            self.save_over(&file, summary, size, &arrays, &unheld, inherited).await
         };
         let mut root = lease.during(save).await?;
         let base = base.map(|base| base.attempt);
@@ -214,18 +223,20 @@ impl<'a> RunningCall<'a> {
         summary: CallSummary,
         size: u64,
         arrays: &Contents,
+        unheld: &Unheld,
         base: Option<&KeptCheckpoint>,
     ) -> Result<Root, SheafError> {
-        let Some(base) = base else { return self.save(summary, size, None).await };
+        let Some(base) = base else { return self.save(summary, size, unheld, None).await };
         let mut hold = Hold::new(&self.attempt, file, base.clone());
         hold.with_checkpoint(self, |call, base| {
             let summary = summary.clone();
             let layout = arrays.layout();
+            let unheld = unheld.clone();
             async move {
                 // In another layout, inherited bytes would land in the wrong array.
                 let fits =
                     layout.is_empty() || call.attempt.arrays(base).await?.is_laid_out_like(&layout);
-                call.save(summary, size, fits.then_some(base)).await
+                call.save(summary, size, &unheld, fits.then_some(base)).await
             }
             .boxed()
         })
@@ -236,12 +247,14 @@ impl<'a> RunningCall<'a> {
         &mut self,
         summary: CallSummary,
         size: u64,
+        unheld: &Unheld,
         base: Option<&KeptCheckpoint>,
     ) -> Result<Root, SheafError> {
         let old = match base {
             Some(base) => self.attempt.manifest(&base.root).await?.cut_to(ByteRange::new(0, size)),
             None => Manifest::default(),
         };
+        let old = if summary.bytes < size { unheld.inherited(old, size) } else { old };
         let SavePlan { tasks, old, compactions, fingerprint } = match self.attempt.copies_inherited
         {
             None => self.planner().save(summary.sketch, size, old, self.fingerprints.checked).await,

@@ -20,6 +20,7 @@ use crate::band::{Band, Member, bands_within};
 use crate::codec::{at_most, checked};
 use crate::encoded::Encoded;
 use crate::extents::Extents;
+use crate::fills::{self, Fill, MAX_FILLS};
 use crate::fingerprint::{Fingerprint, FingerprintKey};
 use crate::{AttemptId, Boot, ByteRange, Cluster, MAX_FILE_SIZE, ObjectId, ServerId};
 
@@ -313,6 +314,9 @@ pub struct Manifest {
     /// A byte has the value given by the first layer that holds it.
     #[serde(deserialize_with = "at_most::<MAX_LAYERS, _, _>")]
     pub layers: Vec<Vec<Band>>,
+    /// A byte that no layer holds has the value given here, or is zero. They are sorted and disjoint.
+    #[serde(deserialize_with = "at_most::<MAX_FILLS, _, _>")]
+    pub fills: Vec<Fill>,
 }
 
 checked! {
@@ -328,6 +332,8 @@ impl Manifest {
         self.layers.len() <= MAX_LAYERS
             && self.layers.iter().all(is_sorted)
             && self.bands().all(Band::is_sound)
+            && self.fills.iter().all(Fill::is_sound)
+            && self.fills.is_sorted_by(|a, b| a.range.end <= b.range.start)
     }
 
     /// Whether any of its entries is encoded.
@@ -370,7 +376,8 @@ impl Manifest {
     pub fn footprint(&self, weight: impl Fn(&Segment) -> usize) -> usize {
         let bands = self.bands().map(|band| size_of::<Band>() + size_of_val(band.ranges()));
         let members = self.named().map(|segment| size_of::<Member>() + weight(segment));
-        bands.chain(members).sum()
+        let fills = self.fills.iter().map(|fill| size_of::<Fill>() + fill.pattern.len());
+        bands.chain(members).chain(fills).sum()
     }
 
     /// The most that the segments which meet any one offset weigh together.
@@ -393,7 +400,12 @@ impl Manifest {
 
     /// The same image, with nothing outside `range`.
     pub fn cut_to(&self, range: ByteRange) -> Self {
-        Self::of(self.layers.iter().map(|layer| bands_within(layer, range).collect()))
+        let layers = self.layers.iter().map(|layer| bands_within(layer, range).collect());
+        Self { fills: self.fills_within(range), ..Self::of(layers) }
+    }
+
+    fn fills_within(&self, range: ByteRange) -> Vec<Fill> {
+        fills::meeting(&self.fills, range).iter().filter_map(|fill| fill.cut_to(range)).collect()
     }
 
     /// As [`Self::cut_to`], with only the members that `is_wanted` picks.
@@ -401,12 +413,17 @@ impl Manifest {
         let select = |layer: &Vec<Band>| {
             bands_within(layer, range).filter_map(|band| band.select(&is_wanted)).collect()
         };
-        Self::of(self.layers.iter().map(select))
+        Self { fills: self.fills_within(range), ..Self::of(self.layers.iter().map(select)) }
     }
 
     /// The image of those `layers` that are not empty.
     pub fn of(layers: impl IntoIterator<Item = Vec<Band>>) -> Self {
-        Self { layers: layers.into_iter().filter(|layer| !layer.is_empty()).collect() }
+        Self::unfilled(layers.into_iter().filter(|layer| !layer.is_empty()).collect())
+    }
+
+    /// The image of these `layers`, which is zero where they have nothing.
+    pub fn unfilled(layers: Vec<Vec<Band>>) -> Self {
+        Self { layers, fills: Vec::new() }
     }
 
     /// Whether some band has the bytes of more than one node.

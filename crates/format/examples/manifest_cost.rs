@@ -49,7 +49,7 @@ fn measure<T>(name: &str, work: impl Fn() -> T) {
 }
 
 fn main() {
-    let manifest = Manifest { layers: vec![(0..SEGMENTS).map(band).collect()] };
+    let manifest = Manifest::unfilled(vec![(0..SEGMENTS).map(band).collect()]);
     let (stored, wire) = (manifest.encode(), codec::encode(&manifest));
     println!("bytes: stored {}, postcard {}", stored.len(), wire.len());
     measure("encode, stored", || manifest.encode());

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use prost::bytes::Bytes;
 use prost::{Message, Oneof};
-use sheaf_core::ByteRange;
 use sheaf_core::band::{Band, Member};
 use sheaf_core::codec::Malformed;
 use sheaf_core::extents::Extents;
+use sheaf_core::fills::{Fill, MAX_FILLS};
 use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
 use sheaf_core::image::{Blob, Entry, Index, MAX_LAYERS, Manifest, Segment};
+use sheaf_core::{ByteRange, MAX_FILE_SIZE};
 
 use crate::blob::{DefaultObject, decode_blob, decode_parts, encode_blob, encode_parts};
 use crate::encoded::{BlocksSchema, decode_blocks, encode_blocks};
@@ -24,6 +25,20 @@ pub struct ManifestSchema {
     /// A list of [`LayerSchema`], the newest first.
     #[prost(bytes = "bytes", tag = 1)]
     layers: Bytes,
+    /// A list of [`FillSchema`], in file order.
+    #[prost(bytes = "bytes", tag = 2)]
+    fills: Bytes,
+}
+
+#[derive(Message)]
+struct FillSchema {
+    #[prost(uint64, tag = 1)]
+    start: u64,
+    #[prost(uint64, tag = 2)]
+    length: u64,
+    /// The byte at an offset of the file is the one at that offset modulo this length.
+    #[prost(bytes = "vec", tag = 3)]
+    pattern: Vec<u8>,
 }
 
 #[derive(Message)]
@@ -36,10 +51,13 @@ struct LayerSchema {
 impl Stored for Manifest {
     const NAME: &str = "manifest";
     const KIND: u8 = b'M';
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
     type Schema = ManifestSchema;
 
     fn least_version(&self) -> u8 {
+        if !self.fills.is_empty() {
+            return 3;
+        }
         if self.has_encoded_entries() { 2 } else { 1 }
     }
 
@@ -47,13 +65,29 @@ impl Stored for Manifest {
         let layer = |bands: &Vec<Band>| LayerSchema {
             bands: encode_list(bands.iter().map(BandSchema::from)).into(),
         };
-        ManifestSchema { layers: encode_list(self.layers.iter().map(layer)).into() }
+        let fill = |Fill { range, pattern }: &Fill| FillSchema {
+            start: range.start,
+            length: range.len(),
+            pattern: pattern.clone(),
+        };
+        ManifestSchema {
+            layers: encode_list(self.layers.iter().map(layer)).into(),
+            fills: encode_list(self.fills.iter().map(fill)).into(),
+        }
     }
 
     fn from_schema(manifest: ManifestSchema) -> Result<Self, Malformed> {
         let band = |band: BandSchema| band.try_into();
         let layer = |layer: LayerSchema| decode_list_from(layer.bands, UNLIMITED, band);
-        checked(Self { layers: decode_list_from(manifest.layers, MAX_LAYERS, layer)? })
+        let fill = |FillSchema { start, length, pattern }| {
+            let end = start.checked_add(length).filter(|end| *end <= MAX_FILE_SIZE);
+            let fill = end.map(|end| Fill { range: ByteRange::new(start, end), pattern });
+            fill.filter(Fill::is_sound).ok_or(Malformed("fill"))
+        };
+        checked(Self {
+            layers: decode_list_from(manifest.layers, MAX_LAYERS, layer)?,
+            fills: decode_list_from(manifest.fills, MAX_FILLS, fill)?,
+        })
     }
 }
 

@@ -38,6 +38,8 @@ pub enum CallArguments<'a> {
         number: Checkpoint,
         /// What this rank lists.
         declaration: &'a Declaration,
+        /// The arrays among which it has laid out its pieces.
+        arrays: &'a Contents,
     },
     /// Save a checkpoint that inherits nothing, and whose bytes are the cells of arrays.
     ReplaceArrays {
@@ -164,7 +166,8 @@ mod tests {
     fn arrays_are_numbered_from_one_too() {
         let own = Inventory::new(sheaf_core::Rank(0), Contents::default(), &[], |_| 0);
         let declaration = &Declaration::in_full(own);
-        let save = |number| CallArguments::SaveArrays { file: "f", number, declaration };
+        let arrays = &Contents::default();
+        let save = |number| CallArguments::SaveArrays { file: "f", number, declaration, arrays };
         assert!(save(Checkpoint(1)).check().is_ok() && save(Checkpoint(0)).check().is_err());
     }
 

@@ -1,8 +1,8 @@
 //! One rank's part in a save of arrays.
 //!
 //! The rank guesses the checkpoint's [`Arrangement`], and calls. If every rank has guessed right, that
-//! call is the save. Otherwise it brings back the job's [`Inventory`], further calls find any gaps,
-//! and the last one saves. So ranks that list different arrays pay for that in their first save only.
+//! call is the save. Otherwise it brings back the job's [`Inventory`], and the
+//! next one saves. So ranks that list different arrays pay for that in their first save only.
 //!
 //! Until ranks have been found to differ, all but the first send only a digest of their inventory.
 
@@ -14,11 +14,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use sheaf_core::arrays::{Arrangement, Contents, Declaration, Inventory, Metadata, Rows, Survey};
-use sheaf_core::digest::Digest;
 use sheaf_core::{Checkpoint, Outcome, Rank, Report, SheafError, Status};
 
-use crate::blocks::{RankBlocks, call_with_rows, ensure_room_for_blocks};
-use crate::fills::Fills;
+use crate::blocks::{RankBlocks, call_with_rows, invalid};
 use crate::paging::lists_lacking;
 use crate::{CallArguments, Member};
 
@@ -28,26 +26,12 @@ const PLANS_KEPT: usize = 4;
 /// How a rank lays out its pieces while it lists the arrays `listed`.
 struct Plan {
     listed: Contents,
-    /// The rank's own blocks when the plan was made.
-    block_pattern: Digest,
     arrangement: Arrangement,
-    fills: Fills,
 }
 
 impl Plan {
-    fn new(own: &Inventory, arrangement: Arrangement, fills: Fills) -> Self {
-        Self {
-            listed: own.contents().layout(),
-            block_pattern: own.block_pattern(),
-            arrangement,
-            fills,
-        }
-    }
-
-    /// A block that has moved could overlap the rank's old fills. The rank would then refuse its own
-    /// pieces, before the root could say that the guess is wrong.
-    fn has_fills_that_suit(&self, own: &Inventory) -> bool {
-        self.fills.rows.is_empty() || self.block_pattern == own.block_pattern()
+    fn new(own: &Inventory, arrangement: Arrangement) -> Self {
+        Self { listed: own.contents().layout(), arrangement }
     }
 }
 
@@ -103,9 +87,7 @@ impl ArraySaver {
     fn guess(&self, own: &Inventory) -> Arc<Plan> {
         let listed = own.contents().layout();
         let known = self.plans.lock().iter().find(|plan| plan.listed == listed).cloned();
-        let if_all_list =
-            || Arc::new(Plan::new(own, Arrangement::if_all_list(own), Fills::default()));
-        known.filter(|plan| plan.has_fills_that_suit(own)).unwrap_or_else(if_all_list)
+        known.unwrap_or_else(|| Arc::new(Plan::new(own, Arrangement::if_all_list(own))))
     }
 
     fn declare(&self, own: Inventory) -> Declaration {
@@ -146,24 +128,21 @@ impl Save<'_> {
     }
 
     async fn call_with_pieces(&mut self, plan: &Plan) -> Result<Reply, SheafError> {
-        let Plan { arrangement, fills, .. } = plan;
-        let rank = self.saver.rank;
-        let held = self.blocks.rows(arrangement.layout(), |it| arrangement.is_saved_by(rank, it));
-        let rows = held.and_then(|mut rows| {
-            ensure_room_for_blocks(fills.rows.len())?;
-            rows.extend_from_slice(&fills.rows);
-            Ok(rows)
-        });
-        self.call(self.own.clone().laid_out_by(arrangement), rows).await
+        let arrangement = &plan.arrangement;
+        let rows = self.blocks.rows_to_save(arrangement, self.saver.rank);
+        self.call(self.own.clone().laid_out_by(arrangement), arrangement.layout(), rows).await
     }
 
-    /// Finds the gaps with the other ranks. An error is one that all ranks have.
+    /// If an array cannot be saved, finds a gap in it with the other ranks. An error is one that all ranks have.
     async fn plan_for(&mut self, job: &Inventory) -> Result<Plan, SheafError> {
         let arrangement = Arrangement::of(job);
         let ArraySaver { rank, ranks, .. } = *self.saver;
-        let mut survey = Survey::new(&arrangement, rank, ranks, &self.blocks.blocks);
+        let Some(mut survey) = Survey::new(&arrangement, rank, ranks, &self.blocks.blocks) else {
+            return Ok(Plan::new(&self.own, arrangement));
+        };
         while let Some(page) = survey.next_page() {
-            let reply = self.call(self.own.clone().surveying(page), Ok(Vec::new())).await?;
+            let own = self.own.clone().surveying(page);
+            let reply = self.call(own, arrangement.layout(), Ok(Vec::new())).await?;
             let Reply::CallAgain(job) = reply else {
                 return Err(SheafError::broken_invariant(
                     "a survey saves nothing",
@@ -173,22 +152,22 @@ impl Save<'_> {
             };
             survey.hear(&job);
         }
-        match Fills::new(&survey, arrangement.layout()) {
-            Ok(fills) => Ok(Plan::new(&self.own, arrangement, fills)),
-            // The other ranks are about to make the next call, and learn of the error there.
-            Err(error) => Err(self.member.refuse(error.clone()).await.err().unwrap_or(error)),
-        }
+        // Some rank has found a gap. The others learn of it in this call.
+        let refused = survey.refusal().map_or(Ok(Vec::new()), |why| Err(invalid(why)));
+        self.call(self.own.clone(), arrangement.layout(), refused).await?;
+        Err(SheafError::broken_invariant("too few cells leave a gap", file!(), line!()))
     }
 
     async fn call(
         &mut self,
         inventory: Inventory,
+        arrays: &Contents,
         rows: Result<Vec<Rows>, SheafError>,
     ) -> Result<Reply, SheafError> {
         let Self { file, number, .. } = *self;
         let declaration = &self.saver.declare(inventory);
-        let arguments = CallArguments::SaveArrays { file, number, declaration };
-        // SAFETY: the rows lie within the regions or the plan's fills, and a save never writes to them.
+        let arguments = CallArguments::SaveArrays { file, number, declaration, arrays };
+        // SAFETY: the rows lie within the regions, and a save never writes to them.
         let report = unsafe { call_with_rows(self.member, arguments, rows).await }?;
         if report.saved_by.is_some() {
             return Ok(Reply::Saved(Box::new(report)));

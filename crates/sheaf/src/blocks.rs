@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use sheaf_core::arrays::{Block, Contents, Inventory, Metadata, Rows};
+use sheaf_core::arrays::{Arrangement, Block, Contents, Inventory, Map, Metadata, Rows};
 use sheaf_core::layout::Layout;
 use sheaf_core::{Outcome, Rank, SheafError, Status};
 use sheaf_net::ensure_room;
@@ -28,6 +28,12 @@ const BLOCK_FOOTPRINT: usize = 2 << 10;
 pub fn ensure_room_for_blocks(count: usize) -> Result<(), SheafError> {
     let bytes = count.saturating_mul(BLOCK_FOOTPRINT);
     ensure_room(bytes).map_err(|error| error.needed_for(&format!("its {count} blocks")))
+}
+
+/// As [`Map::new`], but it leaves the library the memory that it needs for a call.
+pub fn new_map(ids: &[i64], owned: usize) -> Result<Map, SheafError> {
+    let map = ensure_room(Map::footprint(ids.len())).and_then(|()| Map::new(ids, owned));
+    map.map_err(|error| error.needed_for(&format!("its map of {} cells", ids.len())))
 }
 
 pub(crate) fn invalid(why: impl Into<String>) -> SheafError {
@@ -86,19 +92,32 @@ impl RankBlocks {
         Ok(Inventory::new(rank, self.arrays(metadata)?, &self.blocks, value_of))
     }
 
-    /// The rows of the blocks that are `wanted`, in a file of these `arrays`.
-    pub fn rows(
+    /// The rows that `rank` saves by this `arrangement`.
+    pub fn rows_to_save(
+        &self,
+        arrangement: &Arrangement,
+        rank: Rank,
+    ) -> Result<Vec<Rows>, SheafError> {
+        let placed = self.placed(arrangement.layout())?;
+        let saved = placed.filter(|(block, ..)| arrangement.is_saved_by(rank, block));
+        Ok(saved.map(|(block, offset, position)| block.rows(offset, position)).collect())
+    }
+
+    /// The rows that a load fills, from a file of these `arrays`.
+    pub fn rows_to_load(&self, arrays: &Contents) -> Result<Vec<Rows>, SheafError> {
+        let placed = self.placed(arrays)?;
+        Ok(placed.map(|(block, offset, position)| block.rows_to_load(offset, position)).collect())
+    }
+
+    /// Each block, with the offset of its array among these `arrays`, and its own position in memory.
+    fn placed(
         &self,
         arrays: &Contents,
-        wanted: impl Fn(&Block) -> bool,
-    ) -> Result<Vec<Rows>, SheafError> {
+    ) -> Result<impl Iterator<Item = (&Block, u64, u64)>, SheafError> {
         self.error.clone().map_or(Ok(()), Err)?;
         let offsets = arrays.locate(self.blocks.iter().map(Block::array)).map_err(invalid)?;
         let placed = self.blocks.iter().zip(&self.regions).zip(offsets);
-        let placed = placed.filter(|((block, _), _)| wanted(block));
-        Ok(placed
-            .map(|((block, region), offset)| block.rows(offset, region.start as u64))
-            .collect())
+        Ok(placed.map(|((block, region), offset)| (block, offset, region.start as u64)))
     }
 }
 

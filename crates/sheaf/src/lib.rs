@@ -28,7 +28,6 @@ mod connect;
 pub mod drafts;
 mod exiting;
 mod ffi;
-mod fills;
 mod job;
 mod last_error;
 mod launcher;
@@ -48,7 +47,7 @@ mod worker;
 
 pub use arguments::CallArguments;
 pub use background::{Buffers, Saving};
-pub use blocks::ensure_room_for_blocks;
+pub use blocks::{ensure_room_for_blocks, new_map};
 pub use job::Job;
 pub use log::log_to_stderr;
 pub use member::{Member, list_with_room_for};
@@ -56,7 +55,7 @@ pub use memory::{RankMemory, Source, Span};
 pub use pinned::Pinned;
 pub use settings::Settings;
 pub use sheaf_core::arrays::{
-    Array, ArrayMetadata, Attributes, Block, Contents, Element, Metadata, Order, Value,
+    Array, ArrayMetadata, Attributes, Block, Contents, Element, Map, Metadata, Order, Value,
 };
 pub use sheaf_core::encoded::Compression;
 pub use sheaf_core::folder::{FolderOptions, Format};

@@ -222,7 +222,13 @@ impl Member {
                         BadPiece::NoMemory(_) => Status::NoMemory,
                         _ => Status::Invalid,
                     };
-                    status.because(format!("rank {}'s {bad}", self.rank))
+                    let error = status.because(format!("rank {}'s {bad}", self.rank));
+                    match (arguments, bad) {
+                        (CallArguments::SaveArrays { arrays, .. }, BadPiece::Overlap(piece, _)) => {
+                            arrays.name_shared_cell(error, piece.start)
+                        }
+                        _ => error,
+                    }
                 })?;
                 self.send_list(&table).await.map_err(|error| {
                     error.needed_for(&format!("the leader's copy of rank {}'s pieces", self.rank))

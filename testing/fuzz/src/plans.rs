@@ -50,7 +50,7 @@ fn manifest(choices: &mut Choices) -> Manifest {
             .map(|hull| Band::whole(segment(hull.end as u32, hull)))
             .collect()
     };
-    let honest = Manifest { layers: (0..3).map(&mut layer).collect() };
+    let honest = Manifest::unfilled((0..3).map(&mut layer).collect());
     let mut hostile = choices.corrupt(&honest);
     // Sums overflow only where there are many of something.
     hostile.layers = vec![hostile.layers; 1 + choices.below(24)].concat();

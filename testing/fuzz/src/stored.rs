@@ -112,7 +112,7 @@ pub fn images(choices: &mut Choices) {
             lost.insert((ServerId(choices.below(5) as u16), segment.id));
             layers.push(vec![Band::whole(segment.into())]);
         }
-        let manifest = Manifest { layers };
+        let manifest = Manifest::unfilled(layers);
         let root = store.writer(2).root(&manifest).await?;
         store.servers.truncate(5 - choices.below(3));
         store.reader().manifest(&choices.corrupt(&root)).await.ok();
@@ -176,7 +176,7 @@ pub fn folders(choices: &mut Choices) {
         let (ledger, name) = (&store.context.ledger, FileName::new("f")?);
         _ = (ledger.start_run("other", RunId(99), None).await, ledger.file(&name).await);
         store
-            .consume(Manifest { layers: vec![vec![Band::whole(segment)]] }, &LostParts::new())
+            .consume(Manifest::unfilled(vec![vec![Band::whole(segment)]]), &LostParts::new())
             .await;
         servers.scrub(parts.into_iter()).await;
         Ok(())

@@ -87,8 +87,9 @@ impl Planner<'_> {
         let save = |(range, mut stats): (ByteRange, CellStats)| {
             let is_covered = stats.bytes == range.len();
             let inherited = if is_covered { Manifest::default() } else { old.cut_to(range) };
-            let has_bytes = stats.bytes > 0 || !inherited.layers.is_empty();
-            stats.bytes = stats.bytes.max(inherited.estimated_bytes());
+            let filled = inherited.fills.iter().map(|fill| fill.range.len()).sum();
+            let has_bytes = stats.bytes > 0 || !inherited.layers.is_empty() || filled > 0;
+            stats.bytes = stats.bytes.max(inherited.estimated_bytes()).max(filled);
             has_bytes.then(|| PlannedTask::for_range(Task::Save, range, stats, inherited))
         };
         let (tasks, (old, compactions)) =

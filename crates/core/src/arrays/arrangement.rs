@@ -1,7 +1,5 @@
 //! What a rank must know of the other ranks' lists in order to lay out its own pieces.
 
-use std::collections::BTreeMap;
-
 use super::fill::fill_cell;
 use super::inventory::{Held, Holders};
 use super::{Array, Block, Contents, Inventory};
@@ -14,15 +12,11 @@ pub(super) enum Savers {
     One(Rank),
     /// Each rank saves its blocks.
     Holders,
-    /// As [`Self::Holders`], but some rank omits the array and its blocks leave gaps. Such an array
-    /// inherits nothing, so all ranks share the work of filling the gaps.
-    HoldersAndFillers {
-        /// Changes if any block does, and so if the gaps do.
-        pattern: u128,
-        /// The place of the first array that has the same gaps.
-        gaps_of: usize,
-        /// A cell with the fill value, or why there is none.
-        fill: Result<Vec<u8>, String>,
+    /// Nobody can: some rank omits the array, its blocks leave a gap, and it has no fill value.
+    /// The ranks then find a cell of that gap, and refuse the save.
+    Nobody {
+        /// Why it has no fill value.
+        why: String,
     },
 }
 
@@ -39,18 +33,19 @@ pub struct Arrangement {
 impl Arrangement {
     /// The arrangement that follows from a whole job's `inventory`.
     pub fn of(inventory: &Inventory) -> Self {
-        let mut first_with_gaps = BTreeMap::new();
         let mut savers = Vec::new();
-        for (index, (array, holders)) in inventory.iter().enumerate() {
+        for (array, holders) in inventory.iter() {
             let is_omitted = holders.ranks < inventory.ranks;
             savers.push(match holders.held {
                 Held::Whole { .. } => Savers::One(holders.lowest),
                 // Blocks that have enough cells and still leave a gap overlap, which fails the save.
-                Held::InBlocks { cells, pattern } if is_omitted && cells < array.cells() => {
-                    let gaps = (pattern, &array.shape, array.order as u8);
-                    let gaps_of = *first_with_gaps.entry(gaps).or_insert(index);
-                    let fill = fill_cell(array, inventory.contents.metadata());
-                    Savers::HoldersAndFillers { pattern, gaps_of, fill }
+                Held::InBlocks { cells, is_mapped: false }
+                    if is_omitted && cells < array.cells() =>
+                {
+                    match fill_cell(array, inventory.contents.metadata()) {
+                        Ok(_) => Savers::Holders,
+                        Err(why) => Savers::Nobody { why },
+                    }
                 }
                 Held::InBlocks { .. } => Savers::Holders,
             });
@@ -76,6 +71,10 @@ impl Arrangement {
     pub fn is_saved_by(&self, rank: Rank, block: &Block) -> bool {
         let savers = self.layout.position(&block.array().name).map(|at| &self.savers[at]);
         !block.is_replicated() || savers == Ok(&Savers::One(rank))
+    }
+
+    pub(super) fn can_be_saved(&self) -> bool {
+        !self.savers.iter().any(|savers| matches!(savers, Savers::Nobody { .. }))
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (&Array, &Savers)> {

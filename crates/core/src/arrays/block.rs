@@ -1,10 +1,14 @@
 //! The part of an array that one rank holds, and the pieces that it comes to.
 
-use super::{Array, Cells, Element, Order};
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::map::Runs;
+use super::{Array, Cells, Element, Map, Order};
 use crate::Piece;
 use crate::table::MAX_BUFFER;
 
-/// A box of cells of one array. In memory it is dense, in the array's order, inside its halo.
+/// A box of cells of one array, or the cells of a map. In memory it is dense, in the array's order, inside its halo.
 ///
 /// Every list has one entry for each axis, in the order in which the array is indexed.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -15,6 +19,8 @@ pub struct Block {
     halo_before: Vec<u64>,
     halo_after: Vec<u64>,
     is_replicated: bool,
+    /// If it is held by a map: the map, and the axes through which its ids count.
+    mapping: Option<(Map, Range<usize>)>,
 }
 
 impl Block {
@@ -30,6 +36,7 @@ impl Block {
             halo_before: zeros.clone(),
             halo_after: zeros,
             is_replicated: true,
+            mapping: None,
         }
     }
 
@@ -45,10 +52,15 @@ impl Block {
         Self { halo_before: before.to_vec(), halo_after: after.to_vec(), ..self }
     }
 
-    /// These `cells` of `array`, with no halo.
-    pub(super) fn of_cells(array: &Array, cells: &Cells) -> Self {
-        let whole = Self::whole(&array.name, array.element, array.order, &array.shape);
-        whole.part(&cells.start, &cells.lengths())
+    /// Only the cells of `map`, whose ids count through the adjacent `axes` in the array's order.
+    /// In memory one axis, as long as the map, takes the place of those. Every other axis is whole.
+    pub fn by_map(self, map: &Map, axes: Range<usize>) -> Self {
+        Self { mapping: Some((map.clone(), axes)), is_replicated: false, ..self }
+    }
+
+    /// Whether it is held by a map.
+    pub(super) fn is_mapped(&self) -> bool {
+        self.mapping.is_some()
     }
 
     /// Its cells. The caller has seen [`Self::memory_bytes`] succeed.
@@ -77,6 +89,7 @@ impl Block {
         if self.axes().any(|axis| axis.start > axis.cells || axis.count > axis.cells - axis.start) {
             return Err(format!("its block of {count:?} cells after {start:?} is outside {array}"));
         }
+        self.check_mapping()?;
         let bytes =
             self.axes().map(|axis| axis.held).fold(array.element.size(), u64::saturating_mul);
         match bytes <= MAX_BUFFER {
@@ -85,41 +98,81 @@ impl Block {
         }
     }
 
-    /// The axes, starting with the one whose index varies fastest.
-    fn axes(&self) -> impl Iterator<Item = Axis> {
-        let axes = self.array.shape.len();
-        (0..axes).map(move |speed| {
-            let axis = if self.array.order == Order::C { axes - 1 - speed } else { speed };
-            let (count, halo) = (self.count[axis], self.halo_before[axis]);
-            let held = count.saturating_add(halo).saturating_add(self.halo_after[axis]);
-            Axis { cells: self.array.shape[axis], start: self.start[axis], count, halo, held }
+    fn check_mapping(&self) -> Result<(), String> {
+        let Some((map, axes)) = &self.mapping else { return Ok(()) };
+        let array = &self.array;
+        if array.shape.get(axes.clone()).is_none_or(<[u64]>::is_empty) {
+            return Err(format!("its map is for the axes {axes:?}, which {array} does not have"));
+        }
+        if self.halo_before.iter().chain(&self.halo_after).any(|cells| *cells > 0) {
+            return Err(format!(
+                "its block of {array} has a map and a halo; list ghosts in the map"
+            ));
+        }
+        if self.count != array.shape {
+            return Err(format!("its block of {array} has a map, and so cannot be a part too"));
+        }
+        map.check(self.cells_along(axes)).map_err(|why| format!("its map of {array} {why}"))
+    }
+
+    fn cells_along(&self, axes: &Range<usize>) -> u64 {
+        self.array.shape[axes.clone()].iter().copied().fold(1, u64::saturating_mul)
+    }
+
+    /// The axes, starting with the one whose index varies fastest. Those of a map count as one.
+    fn axes(&self) -> impl Iterator<Item = Axis<'_>> {
+        self.array.fastest_first().filter_map(move |axis| match &self.mapping {
+            Some((map, axes)) if axes.contains(&axis) && axes.end <= self.count.len() => {
+                let cells = self.cells_along(axes);
+                let held = map.length;
+                let all = Axis { cells, start: 0, count: cells, halo: 0, held, map: Some(map) };
+                (axis == axes.start).then_some(all)
+            }
+            _ => {
+                let (count, halo) = (self.count[axis], self.halo_before[axis]);
+                let held = count.saturating_add(halo).saturating_add(self.halo_after[axis]);
+                let cells = self.array.shape[axis];
+                Some(Axis { cells, start: self.start[axis], count, halo, held, map: None })
+            }
         })
     }
 
-    /// Its pieces, if the array is at `offset` in a file and the halo begins at `position` in
+    /// The pieces that a save takes, if the array is at `offset` in a file and the halo begins at `position` in
     /// memory. The caller has seen [`Self::memory_bytes`] succeed, and the array fits in a file.
     pub fn rows(&self, offset: u64, position: u64) -> Rows {
+        self.rows_with(|map| &map.saved, offset, position)
+    }
+
+    /// As [`Self::rows`], for a load, which fills a map's ghosts too.
+    pub fn rows_to_load(&self, offset: u64, position: u64) -> Rows {
+        self.rows_with(|map| &map.loaded, offset, position)
+    }
+
+    fn rows_with(&self, runs_of: fn(&Map) -> &Arc<Runs>, offset: u64, position: u64) -> Rows {
         let length = self.array.element.size();
-        let mut rows = Rows { offset, position, length, strides: Vec::new(), indices: 0..0 };
+        let mut rows = Rows { offset, position, length, steps: Vec::new(), indices: 0..0 };
         if self.count.contains(&0) {
             return rows;
         }
         let (mut in_file, mut in_memory) = (length, length);
-        for Axis { cells, start, count, halo, held } in self.axes() {
+        for Axis { cells, start, count, halo, held, map } in self.axes() {
             rows.offset += start * in_file;
             rows.position += halo * in_memory;
-            match rows.length == in_file && rows.length == in_memory {
-                true => rows.length *= count,
-                false => rows.strides.push(Stride { count, in_file, in_memory }),
+            let is_contiguous = rows.length == in_file && rows.length == in_memory;
+            match map.map(runs_of).cloned() {
+                // A mapped block has no halo, so all that varies faster is one row.
+                Some(runs) => rows.steps.push(Steps::Runs(runs, in_file)),
+                None if is_contiguous && rows.steps.is_empty() => rows.length *= count,
+                None => rows.steps.push(Steps::Even { count, in_file, in_memory }),
             }
             (in_file, in_memory) = (in_file * cells, in_memory * held);
         }
-        rows.indices.end = rows.strides.iter().map(|stride| stride.count).product();
+        rows.indices.end = rows.steps.iter().map(Steps::count).product();
         rows
     }
 }
 
-struct Axis {
+struct Axis<'a> {
     /// The cells of the whole array along this axis.
     cells: u64,
     start: u64,
@@ -128,6 +181,7 @@ struct Axis {
     halo: u64,
     /// All the cells in memory.
     held: u64,
+    map: Option<&'a Map>,
 }
 
 /// The longest stretches of a block that are contiguous both in the file and in memory, in file
@@ -137,16 +191,27 @@ pub struct Rows {
     offset: u64,
     position: u64,
     length: u64,
-    strides: Vec<Stride>,
-    indices: std::ops::Range<u64>,
+    /// One for each axis along which one row does not reach, the fastest first.
+    steps: Vec<Steps>,
+    indices: Range<u64>,
 }
 
-/// An axis along which one row does not reach, and the bytes from one row to the next along it.
+/// Where the rows are along one axis.
 #[derive(Debug, Clone, Hash)]
-struct Stride {
-    count: u64,
-    in_file: u64,
-    in_memory: u64,
+enum Steps {
+    /// There are so many bytes from one row to the next.
+    Even { count: u64, in_file: u64, in_memory: u64 },
+    /// Each run of a map is a row, with so many bytes for each of its ids.
+    Runs(Arc<Runs>, u64),
+}
+
+impl Steps {
+    fn count(&self) -> u64 {
+        match self {
+            Self::Even { count, .. } => *count,
+            Self::Runs(runs, _) => runs.list.len() as u64,
+        }
+    }
 }
 
 impl Rows {
@@ -154,32 +219,30 @@ impl Rows {
     pub fn remaining(&self) -> u64 {
         self.indices.end - self.indices.start
     }
-
-    /// The same bytes of the file, all taken from the `room` bytes of memory at `position`.
-    pub fn repeating(mut self, position: u64, room: u64) -> [Self; 2] {
-        self.position = position;
-        self.strides.iter_mut().for_each(|stride| stride.in_memory = 0);
-        let repeats = self.length / room;
-        let mut full =
-            Self { length: room, indices: 0..self.indices.end * repeats, ..self.clone() };
-        full.strides.insert(0, Stride { count: repeats, in_file: room, in_memory: 0 });
-        let rest =
-            Self { offset: self.offset + repeats * room, length: self.length % room, ..self };
-        [full, rest]
-    }
 }
 
 impl Iterator for Rows {
     type Item = (Piece, u64);
 
     fn next(&mut self) -> Option<Self::Item> {
-        let (mut rest, mut offset, mut position) =
-            (self.indices.next()?, self.offset, self.position);
-        for Stride { count, in_file, in_memory } in &self.strides {
-            offset += rest % count * in_file;
-            position += rest % count * in_memory;
-            rest /= count;
+        let mut rest = self.indices.next()?;
+        let Self { mut offset, mut position, mut length, .. } = *self;
+        for steps in &self.steps {
+            let index = rest % steps.count();
+            rest /= steps.count();
+            match steps {
+                Steps::Even { in_file, in_memory, .. } => {
+                    offset += index * in_file;
+                    position += index * in_memory;
+                }
+                Steps::Runs(runs, bytes) => {
+                    let run = runs.list[index as usize];
+                    offset += run.id * bytes;
+                    position += run.place * bytes;
+                    length = run.cells * bytes;
+                }
+            }
         }
-        Some((Piece { offset, length: self.length }, position))
+        Some((Piece { offset, length }, position))
     }
 }

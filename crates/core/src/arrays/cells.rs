@@ -50,6 +50,7 @@ impl Cells {
     }
 
     /// How many cells it has along each axis.
+    #[cfg(test)]
     pub(super) fn lengths(&self) -> Vec<u64> {
         self.axes().map(|axis| self.length(axis)).collect()
     }

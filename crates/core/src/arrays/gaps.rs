@@ -1,54 +1,43 @@
-//! Finding the cells that no rank holds, of arrays that some rank omits.
+//! Finding a cell that no rank holds, of an array that must be covered, so that the refusal can name it.
 //!
-//! Each rank answers for an equal share of such an array, so that no rank has to fill all its gaps.
-//! The ranks tell each other of their blocks a page at a time, in order, and each takes them out of
-//! its share. What is left at the end are its gaps. Arrays with the same blocks are surveyed once.
-
-use std::collections::BTreeMap;
+//! Each rank answers for an equal share of the array. The ranks tell each other of their blocks a page
+//! at a time, in order, and each takes them out of its share. What is left at the end are its gaps.
 
 use super::arrangement::Savers;
 use super::inventory::SURVEY_PAGE;
-use super::{Arrangement, Block, Cells, Inventory, SurveyedBlock};
+use super::{Arrangement, Array, Block, Cells, Inventory, SurveyedBlock};
 use crate::Rank;
 
-/// One rank's part in finding the gaps of a checkpoint's arrays.
+/// One rank's part in finding the gaps of an array.
 #[derive(Debug)]
 pub struct Survey<'a> {
-    arrangement: &'a Arrangement,
+    array: &'a Array,
+    /// Why the array has no fill value.
+    why: &'a str,
     /// This rank's blocks that the others have yet to hear of, in order.
     untold: Vec<SurveyedBlock>,
-    /// By each surveyed array's place: this rank's share, and its cells that no block so far has.
-    shares: BTreeMap<usize, (Cells, Vec<Cells>)>,
+    /// The cells of this rank's share that no block so far has.
+    pub(super) gaps: Vec<Cells>,
     is_complete: bool,
 }
 
-/// Cells that a rank must fill, and the bytes of one.
-#[derive(Debug)]
-pub struct Gap<'a> {
-    /// The cells.
-    pub block: Block,
-    /// A cell that has the fill value.
-    pub fill: &'a [u8],
-}
-
 impl<'a> Survey<'a> {
-    /// The survey of `rank`, which is one of `ranks` and holds `blocks`.
-    pub fn new(arrangement: &'a Arrangement, rank: Rank, ranks: u32, blocks: &[Block]) -> Self {
-        let mut shares = BTreeMap::new();
-        for (index, (array, savers)) in arrangement.iter().enumerate() {
-            if matches!(savers, Savers::HoldersAndFillers { gaps_of, .. } if *gaps_of == index) {
-                let share = Cells::share_of(array, rank, ranks);
-                let gaps = Some(share.clone()).filter(|cells| cells.count() > 0);
-                shares.insert(index, (share, Vec::from_iter(gaps)));
-            }
-        }
-        let surveyed = |block: &Block| {
-            let array = arrangement.layout.position(&block.array().name).ok()?;
-            shares.contains_key(&array).then(|| SurveyedBlock { array, cells: block.cells() })
-        };
-        let mut untold: Vec<_> = blocks.iter().filter_map(surveyed).collect();
+    /// The survey of `rank`, which is one of `ranks` and holds `blocks`, if some array cannot be saved.
+    pub fn new(
+        arrangement: &'a Arrangement,
+        rank: Rank,
+        ranks: u32,
+        blocks: &[Block],
+    ) -> Option<Self> {
+        let (array, why) = arrangement.iter().find_map(|(array, savers)| match savers {
+            Savers::Nobody { why } => Some((array, why)),
+            _ => None,
+        })?;
+        let share = Some(Cells::share_of(array, rank, ranks)).filter(|cells| cells.count() > 0);
+        let own = blocks.iter().filter(|block| block.array().name == array.name);
+        let mut untold = Vec::from_iter(own.map(|block| SurveyedBlock { cells: block.cells() }));
         untold.sort();
-        Self { arrangement, untold, is_complete: shares.is_empty(), shares }
+        Some(Self { array, why, untold, gaps: Vec::from_iter(share), is_complete: false })
     }
 
     /// What this rank tells in the next call, unless the survey is complete. That is the same on all
@@ -59,35 +48,18 @@ impl<'a> Survey<'a> {
 
     /// Takes in the page of the whole `job`.
     pub fn hear(&mut self, job: &Inventory) {
-        for SurveyedBlock { array, cells } in &job.survey {
-            let Some((share, gaps)) = self.shares.get_mut(array) else { continue };
-            if cells.fits(&self.arrangement.layout.arrays[*array]) && cells.meets(share) {
-                let met: Vec<_> = gaps.extract_if(.., |gap| gap.meets(cells)).collect();
-                gaps.extend(met.into_iter().flat_map(|gap| gap.without(cells)));
-            }
+        for SurveyedBlock { cells } in job.survey.iter().filter(|it| it.cells.fits(self.array)) {
+            let met: Vec<_> = self.gaps.extract_if(.., |gap| gap.meets(cells)).collect();
+            self.gaps.extend(met.into_iter().flat_map(|gap| gap.without(cells)));
         }
         self.untold.retain(|block| Some(block) > job.survey.last());
         self.is_complete = job.survey.len() < SURVEY_PAGE;
     }
 
-    /// The gaps in this rank's shares, once the survey is complete. One that has no fill value is an
-    /// error, which names a cell.
-    pub fn gaps(&self) -> impl Iterator<Item = Result<Gap<'a>, String>> {
-        let arrangement = self.arrangement;
-        let with_gaps = arrangement.iter().filter_map(|(array, savers)| match savers {
-            Savers::HoldersAndFillers { gaps_of, fill, .. } => {
-                Some((array, fill, &self.shares.get(gaps_of)?.1))
-            }
-            _ => None,
-        });
-        with_gaps.flat_map(|(array, fill, gaps)| {
-            gaps.iter().map(move |cells| match fill {
-                Ok(fill) => Ok(Gap { block: Block::of_cells(array, cells), fill }),
-                Err(why) => Err(format!(
-                    "no rank holds cell {:?}, counted from 0, of {array}, and {why}",
-                    cells.start
-                )),
-            })
-        })
+    /// Why the save is refused, if the complete survey has found a gap in this rank's share.
+    pub fn refusal(&self) -> Option<String> {
+        let Self { array, why, .. } = self;
+        let cell = &self.gaps.first()?.start;
+        Some(format!("no rank holds cell {cell:?}, counted from 0, of {array}, and {why}"))
     }
 }

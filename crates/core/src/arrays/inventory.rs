@@ -38,8 +38,8 @@ pub(super) enum Held {
     InBlocks {
         /// The cells of all the blocks.
         cells: u64,
-        /// The sum of the blocks' digests, which changes if any block does.
-        pattern: u128,
+        /// Whether any is that of a map. The cells of those are not counted.
+        is_mapped: bool,
     },
 }
 
@@ -69,11 +69,11 @@ impl Holders {
                 *dissenter = dissenter.iter().copied().chain(found).min();
             }
             (
-                Held::InBlocks { cells, pattern },
-                Held::InBlocks { cells: more, pattern: theirs },
+                Held::InBlocks { cells, is_mapped },
+                Held::InBlocks { cells: more, is_mapped: is_theirs_mapped },
             ) => {
+                *is_mapped |= is_theirs_mapped;
                 *cells = cells.saturating_add(more);
-                *pattern = pattern.wrapping_add(theirs);
             }
             (Held::Whole { .. }, _) => return mixed(self.lowest, other.lowest),
             (Held::InBlocks { .. }, _) => return mixed(other.lowest, self.lowest),
@@ -85,8 +85,6 @@ impl Holders {
 /// One rank's block of an array that has gaps.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SurveyedBlock {
-    /// The array's place in the checkpoint's list.
-    pub(super) array: usize,
     pub(super) cells: Cells,
 }
 
@@ -124,8 +122,8 @@ impl Inventory {
         blocks: &[Block],
         value_of: impl Fn(usize) -> u128,
     ) -> Self {
-        let none =
-            Holders { lowest: rank, ranks: 1, held: Held::InBlocks { cells: 0, pattern: 0 } };
+        let held = Held::InBlocks { cells: 0, is_mapped: false };
+        let none = Holders { lowest: rank, ranks: 1, held };
         let mut holders = vec![none; contents.arrays.len()];
         for (index, block) in blocks.iter().enumerate() {
             let Ok(at) = contents.position(&block.array().name) else { continue };
@@ -135,11 +133,9 @@ impl Inventory {
                 held if block.is_replicated() => {
                     *held = Held::Whole { value: value_of(index), dissenter: None };
                 }
-                Held::InBlocks { cells, pattern } => {
-                    let own = block.cells();
-                    let [digest, _]: [u128; 2] = bytemuck::cast(Digest::of_items([&own]));
-                    *cells = cells.saturating_add(own.count());
-                    *pattern = pattern.wrapping_add(digest);
+                Held::InBlocks { is_mapped, .. } if block.is_mapped() => *is_mapped = true,
+                Held::InBlocks { cells, .. } => {
+                    *cells = cells.saturating_add(block.cells().count())
                 }
             }
         }
@@ -171,8 +167,8 @@ impl Inventory {
     /// an array that some rank omits, and ranks with the same likeness omit none.
     pub(super) fn likeness(&self) -> Digest {
         let value = |holders: &Holders| match holders.held {
-            Held::Whole { value, .. } => Some(value),
-            Held::InBlocks { .. } => None,
+            Held::Whole { value, .. } => (Some(value), false),
+            Held::InBlocks { is_mapped, .. } => (None, is_mapped),
         };
         let values = Vec::from_iter(self.holders.iter().map(value));
         Digest::of_items([(&self.contents, values, self.guess, &self.survey)])
@@ -180,13 +176,8 @@ impl Inventory {
 
     /// Whether the ranks' pieces may be saved, if this is the whole job's inventory.
     pub fn is_settled(&self) -> bool {
-        self.guess == Some(Digest::of_items([Arrangement::of(self)]))
-    }
-
-    /// A digest that changes if any block moves.
-    pub fn block_pattern(&self) -> Digest {
-        let held = self.holders.iter().map(|holders| &holders.held);
-        Digest::of_items(held.filter(|held| matches!(held, Held::InBlocks { .. })))
+        let arrangement = Arrangement::of(self);
+        self.guess == Some(Digest::of_items([&arrangement])) && arrangement.can_be_saved()
     }
 
     /// Refuses a save whose ranks give one replicated array different cells. A restart would give

@@ -9,11 +9,11 @@ fn field(name: &str, shape: &[u64]) -> Block {
     Block::whole(name, Element::Uint8, Order::C, shape)
 }
 
-/// What a rank lists, with a fill value for each array and this `value` in the replicated ones.
+/// What a rank lists, with units for each array and this `value` in the replicated ones.
 fn listed(rank: usize, blocks: &[Block], value: u128) -> Inventory {
     let mut metadata = Metadata::default();
     for block in blocks {
-        metadata.array_mut(&block.array().name).attribute("_FillValue", 7);
+        metadata.array_mut(&block.array().name).attribute("units", "K");
     }
     let contents = Contents::new(blocks.iter().map(|block| block.array().clone())).unwrap();
     Inventory::new(Rank(rank as u32), contents.with_metadata(metadata).unwrap(), blocks, |_| value)
@@ -23,16 +23,21 @@ fn merged(all: impl IntoIterator<Item = Inventory>) -> Inventory {
     all.into_iter().reduce(|a, b| a.merge(b).unwrap()).unwrap()
 }
 
-/// How often each byte of the file is saved, by its holder or as a gap, and the survey's calls.
+/// How often each cell of the one array is held or found to be in a gap, and the survey's calls.
 fn times_saved(ranks: &[Vec<Block>]) -> (Vec<u32>, usize) {
     let own: Vec<_> = ranks.iter().enumerate().map(|(rank, it)| listed(rank, it, 0)).collect();
     let arrangement = Arrangement::of(&merged(own.clone()));
     let survey = |rank: usize| {
         Survey::new(&arrangement, Rank(rank as u32), ranks.len() as u32, &ranks[rank])
     };
-    let mut surveys: Vec<_> = (0..ranks.len()).map(survey).collect();
+    let mut surveys: Vec<_> = (0..ranks.len()).filter_map(survey).collect();
+    if surveys.is_empty() {
+        assert!(arrangement.can_be_saved());
+    }
     let mut calls = 0;
-    while let Some(pages) = surveys.iter().map(Survey::next_page).collect::<Option<Vec<_>>>() {
+    while !surveys.is_empty()
+        && let Some(pages) = surveys.iter().map(Survey::next_page).collect::<Option<Vec<_>>>()
+    {
         let job = merged(own.iter().zip(pages).map(|(own, page)| own.clone().surveying(page)));
         surveys.iter_mut().for_each(|survey| survey.hear(&job));
         calls += 1;
@@ -41,8 +46,11 @@ fn times_saved(ranks: &[Vec<Block>]) -> (Vec<u32>, usize) {
     let rows =
         |block: &Block| block.rows(layout.locate([block.array()].into_iter()).unwrap()[0], 0);
     let held = ranks.iter().flatten().map(rows);
-    let gaps = surveys.iter().flat_map(Survey::gaps);
-    let filled = gaps.flat_map(|gap| rows(&gap.unwrap().block).repeating(0, 3));
+    let gaps = surveys.iter().flat_map(|survey| &survey.gaps);
+    let filled = gaps.map(|gap| {
+        let any = ranks.iter().flatten().next().unwrap().clone();
+        rows(&any.part(&gap.start, &gap.lengths()))
+    });
     let mut times = vec![0; layout.file_size() as usize];
     for (piece, _) in held.chain(filled).flatten() {
         times[piece.offset as usize..][..piece.length as usize].iter_mut().for_each(|it| *it += 1);
@@ -52,7 +60,7 @@ fn times_saved(ranks: &[Vec<Block>]) -> (Vec<u32>, usize) {
 
 proptest! {
     #[test]
-    fn every_cell_of_an_omitted_array_is_saved_exactly_once(
+    fn every_cell_of_an_omitted_array_is_held_or_in_exactly_one_gap(
         tile in [1u64..4, 1..4, 1..4],
         owners in prop::collection::vec(0usize..12, 18),
         ranks in 2usize..10,
@@ -63,21 +71,18 @@ proptest! {
         // The last rank lists nothing, and a tile whose owner does not exist is a gap.
         for (index, owner) in (0u64..).zip(owners).filter(|(_, owner)| *owner < ranks - 1) {
             let start = [index % 3 * tile[0], index / 3 % 3 * tile[1], index / 9 * tile[2]];
-            for name in ["salt", "heat"] {
-                blocks[owner].push(Block::whole(name, Element::Uint8, order, &shape).part(&start, &tile));
-            }
+            blocks[owner].push(Block::whole("salt", Element::Uint8, order, &shape).part(&start, &tile));
         }
         prop_assert!(times_saved(&blocks).0.iter().all(|times| *times == 1));
     }
 }
 
 #[test]
-fn a_long_survey_takes_pages_and_arrays_with_the_same_blocks_share_it() {
-    let cells = |name: &'static str, first: u64| {
-        (0..2500).map(move |index| field(name, &[7500]).part(&[3 * index + first], &[1]))
+fn a_long_survey_takes_pages() {
+    let cells = |first: u64| {
+        (0..2500).map(|index| field("salt", &[7500]).part(&[3 * index + first], &[1])).collect()
     };
-    let both = |first| cells("salt", first).chain(cells("heat", first)).collect();
-    assert_eq!(times_saved(&[both(0), both(2), Vec::new()]), (vec![1; 15_000], 3));
+    assert_eq!(times_saved(&[cells(0), cells(2), Vec::new()]), (vec![1; 7500], 3));
 }
 
 #[test]
@@ -95,14 +100,15 @@ fn ranks_that_list_the_same_arrays_in_any_order_guess_right_and_no_others_do() {
 }
 
 #[test]
-fn a_kept_arrangement_is_outdated_once_another_rank_moves_a_block_beside_a_gap() {
-    let job = |start, guess: Option<&Arrangement>| {
-        let own = [listed(0, &[field("sea", &[4]).part(&[start], &[2])], 0), listed(1, &[], 0)];
+fn a_kept_arrangement_is_outdated_once_another_rank_leaves_a_gap() {
+    let job = |count, guess: Option<&Arrangement>| {
+        let own = [listed(0, &[field("sea", &[4]).part(&[0], &[count])], 0), listed(1, &[], 0)];
         merged(own.map(|own| guess.into_iter().fold(own, Inventory::laid_out_by)))
     };
-    let kept = Arrangement::of(&job(0, None));
-    assert!(job(0, Some(&kept)).is_settled());
-    assert!(!job(1, Some(&kept)).is_settled());
+    let kept = Arrangement::of(&job(4, None));
+    assert!(job(4, Some(&kept)).is_settled());
+    assert!(!job(3, Some(&kept)).is_settled());
+    assert!(!job(3, Some(&Arrangement::of(&job(3, None)))).is_settled());
 }
 
 #[test]

@@ -13,9 +13,13 @@ mod gaps;
 mod inventory;
 #[cfg(test)]
 mod inventory_tests;
+mod map;
+#[cfg(test)]
+mod map_tests;
 mod metadata;
 #[cfg(test)]
 mod tests;
+mod unheld;
 
 use std::fmt;
 use std::sync::Arc;
@@ -26,11 +30,13 @@ pub use self::arrangement::Arrangement;
 pub use self::block::{Block, Rows};
 use self::cells::Cells;
 pub use self::declaration::Declaration;
-pub use self::gaps::{Gap, Survey};
+pub use self::gaps::Survey;
 pub use self::inventory::{Inventory, SurveyedBlock};
+pub use self::map::Map;
 pub use self::metadata::{ArrayMetadata, Attributes, Metadata, Value};
-use crate::MAX_FILE_SIZE;
+pub use self::unheld::Unheld;
 use crate::codec::{at_most, checked};
+use crate::{MAX_FILE_SIZE, SheafError};
 
 /// The most axes that an array may have.
 pub const MAX_AXES: usize = 8;
@@ -117,6 +123,23 @@ impl Array {
 
     fn cells(&self) -> u64 {
         self.bytes() / self.element.size()
+    }
+
+    /// The indices of the cell that has its byte at `offset`.
+    fn cell_at(&self, offset: u64) -> Vec<u64> {
+        let mut rest = offset / self.element.size();
+        let mut cell = vec![0; self.shape.len()];
+        for axis in self.fastest_first() {
+            cell[axis] = rest % self.shape[axis];
+            rest /= self.shape[axis];
+        }
+        cell
+    }
+
+    /// Its axes, starting with the one whose index varies fastest.
+    fn fastest_first(&self) -> impl Iterator<Item = usize> {
+        let axes = self.shape.len();
+        (0..axes).map(move |speed| if self.order == Order::C { axes - 1 - speed } else { speed })
     }
 
     /// Whether they are the same, but for orders that lay out their cells alike.
@@ -256,6 +279,16 @@ impl Contents {
             Err(_) => Err(format!("it asks for {wanted}, but the checkpoint has {self}")),
         };
         wanted.map(locate).collect()
+    }
+
+    /// The `error` of pieces that both have the byte at `offset`, with the cell of that byte.
+    pub fn name_shared_cell(&self, mut error: SheafError, offset: u64) -> SheafError {
+        let holder = self.iter().find(|(array, start)| offset < start + array.bytes());
+        if let Some((array, start)) = holder {
+            let cell = array.cell_at(offset - start);
+            error.message += &format!(": both have cell {cell:?}, counted from 0, of {array}");
+        }
+        error
     }
 
     /// The place in the list of the array that has this name, or where it would go.

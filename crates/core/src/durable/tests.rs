@@ -62,7 +62,7 @@ impl Story {
         let mut cluster = cluster(10, 1);
         cluster.servers[9].retired = true;
         let layers = layers.iter().map(|segment| vec![Band::whole(segment.clone())]).collect();
-        Self(MakeDurable::new(THIS, &cluster, vec![Manifest { layers }], origin))
+        Self(MakeDurable::new(THIS, &cluster, vec![Manifest::unfilled(layers)], origin))
     }
 
     /// A save that has written to servers 0 and 1, and inherits from servers 2 and 3.

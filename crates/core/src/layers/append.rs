@@ -23,9 +23,16 @@ pub fn layers_of(segments: &[Arc<Segment>]) -> (Manifest, usize) {
 }
 
 impl Manifest {
+    /// The same image, with nothing in the sorted `holes`.
+    pub fn without(&self, holes: &[ByteRange]) -> Self {
+        let layers = self.layers.iter().map(|layer| without(layer, holes));
+        Self { fills: crate::fills::without(&self.fills, holes), ..Self::of(layers) }
+    }
+
     /// The image with `new` over it. `hidden` are sorted ranges of which `new` has every byte.
     pub fn under(&self, new: Self, hidden: &[ByteRange]) -> Self {
         let mut image = Self::of(self.layers.iter().map(|layer| without(layer, hidden)));
+        image.fills.clone_from(&self.fills);
         new.layers.into_iter().rev().flatten().for_each(|band| image.put_on_top(band));
         image
     }

@@ -126,7 +126,7 @@ impl RangeLayers {
             layers.clear();
         }
         let stats = stats_of(cells, self.range);
-        Compaction { range: self.range, stats, absorbed: Manifest { layers }, dropped }
+        Compaction { range: self.range, stats, absorbed: Manifest::unfilled(layers), dropped }
     }
 }
 
@@ -309,7 +309,8 @@ pub fn stack(
         compaction.dropped.iter().for_each(|layer| removed[*layer].push(compaction.range));
     }
     let inherited = old.layers.iter().zip(removed).map(|(layer, removed)| without(layer, &removed));
-    Manifest::of([layer_of(written)].into_iter().chain(inherited))
+    let layers = [layer_of(written)].into_iter().chain(inherited);
+    Manifest { fills: old.fills.clone(), ..Manifest::of(layers) }
 }
 
 /// What is left of a `layer` outside the sorted `holes`.

@@ -102,7 +102,7 @@ fn a_thin_layer_has_few_segments() {
 #[test]
 fn neighbours_in_different_layers_are_not_stale() {
     let half = |number| segment(number, ByteRange::at(u64::from(number) * MIB, MIB), MIB);
-    let image = Manifest { layers: [0, 1].map(|number| vec![Band::whole(half(number))]).into() };
+    let image = Manifest::unfilled([0, 1].map(|number| vec![Band::whole(half(number))]).into());
     assert_eq!(plan_compactions(&cluster(10, 8), &image, &[]), []);
 }
 
@@ -114,7 +114,7 @@ fn a_band_whose_nodes_lie_unevenly_is_not_stale() {
         owner: Some(Fingerprint { key: KEY, product: [number as u8; 16] }),
     };
     let band = Band::new(vec![range], [(0, 32 * MIB), (1, 64 * MIB)].map(member).into());
-    let image = Manifest { layers: vec![vec![band]] };
+    let image = Manifest::unfilled(vec![vec![band]]);
     assert_eq!(plan_compactions(&cluster(10, 8), &image, &[]), []);
 }
 
@@ -123,7 +123,7 @@ fn a_sliver_does_not_pin_a_segment() {
     let whole = Band::whole(segment(0, ByteRange::at(0, MIB), MIB));
     let sliver = whole.cut_to(ByteRange::at(0, 100)).unwrap();
     let compactions =
-        plan_compactions(&cluster(10, 8), &Manifest { layers: vec![vec![sliver]] }, &[]);
+        plan_compactions(&cluster(10, 8), &Manifest::unfilled(vec![vec![sliver]]), &[]);
     assert_eq!(compactions[0].absorbed.estimated_bytes(), 100);
 }
 
@@ -134,7 +134,7 @@ fn updates_over_strands_leave_no_image_too_large() {
         segment: segment(number, all, all.len() / 4),
         owner: Some(Fingerprint { key: KEY, product: [number as u8; 16] }),
     };
-    let image = Manifest { layers: vec![vec![Band::new(vec![all], (0..4).map(strand).collect())]] };
+    let image = Manifest::unfilled(vec![vec![Band::new(vec![all], (0..4).map(strand).collect())]]);
     let series = || Series { size: all.len(), image: image.clone(), segments: 4 };
     series().bears(20_000, 150, |_| all);
     series().bears(83_000, 150, |_| all);

@@ -238,7 +238,7 @@ mod tests {
             let segment = segment(serial, cell.range, cell.stats.bytes);
             Band::new(vec![cell.range], vec![Member { segment, owner: Some(cell.owner) }])
         };
-        let image = Manifest { layers: vec![layer_of((0..).zip(&cells).map(band))] };
+        let image = Manifest::unfilled(vec![layer_of((0..).zip(&cells).map(band))]);
         (cells, image)
     }
 

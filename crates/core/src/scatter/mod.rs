@@ -19,5 +19,5 @@ mod wants;
 
 pub use groups::{Groups, straight_peers};
 pub use pages::{KEEPERS, Page, Pages, most_pieces};
-pub use passes::{Painting, ScatterPlan, parts_of_crowded, plan, suits};
+pub use passes::{Painting, ScatterPlan, is_dense, parts_of_crowded, plan, suits};
 pub use wants::{PIECE_BYTES, PageMerge, PageWants};

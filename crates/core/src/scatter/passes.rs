@@ -85,7 +85,7 @@ pub fn parts_of_crowded(
 }
 
 /// The plan for scattering the `cells` of `image` to at least so many `nodes`. There is none if a cell has
-/// more pieces than a page may.
+/// more pieces than a page may, or if fills may show.
 pub fn plan(
     cluster: &Cluster,
     nodes: usize,
@@ -95,6 +95,10 @@ pub fn plan(
     let pages = paginate(cluster, nodes, cells)?;
     let oldest = image.layers.last()?;
     let needs_clearing = !is_dense(oldest, pages.first()?.range.cover(pages.last()?.range));
+    // Ranks can clear their pieces only with zeros.
+    if needs_clearing && !image.fills.is_empty() {
+        return None;
+    }
     let mut paintings = Vec::new();
     // A node has memory for few pages, so all layers are read within some before the next are merged.
     for round in pages.chunks(nodes.max(1)) {
@@ -121,7 +125,7 @@ fn is_finely_interleaved(cluster: &Cluster, image: &Manifest) -> bool {
 
 /// Whether `layer` is known to hold every byte of `range`. No two of a band's segments have the same byte,
 /// so they fill a range that contains them all, and is no longer than their sum.
-fn is_dense(layer: &[Band], range: ByteRange) -> bool {
+pub fn is_dense(layer: &[Band], range: ByteRange) -> bool {
     let is_full = |band: &&Band| {
         let [only] = band.ranges() else { return false };
         let mut segments = band.members().map(|member| &member.segment);

@@ -11,7 +11,7 @@ use super::{Fragment, Holder, Limits, Window};
 use crate::extents::Extents;
 use crate::message::job::Listing;
 use crate::table::Overlaps;
-use crate::{ByteRange, Rank, SheafError, Status};
+use crate::{ByteRange, Rank, SheafError};
 
 /// What to do next.
 #[derive(Debug)]
@@ -165,10 +165,7 @@ impl Walk {
         for &fragment in fragments.iter().filter(|fragment| fragment.holder.is_some()) {
             if fragment.range.start < last.range.end {
                 let (piece, other) = (self.name(fragment), self.name(last));
-                return Err(Status::Invalid.because(format!(
-                    "rank {piece}'s piece at {} overlaps rank {other}'s at {}",
-                    fragment.range, last.range
-                )));
+                return Err(crate::overlap::between(piece, fragment.range, other, last.range));
             }
             last = fragment;
         }

@@ -127,7 +127,7 @@ fn a_window_of_many_entries_is_read_as_runs_only_if_they_are_half_stripes() {
             Band::whole(writer.finish(&entries, &[]).await.unwrap())
         };
         let bands = Vec::from_iter((0..4).map(|number| temp.run(segment(number))));
-        let image = Image::new(temp.reader(), Manifest { layers: vec![bands] });
+        let image = Image::new(temp.reader(), Manifest::unfilled(vec![bands]));
         let wanted = extents(&[(0, 16 * length)]);
         let runs = temp.run(image.read_runs(&wanted, None, &tight_memory())).unwrap();
         let bytes = runs.map(|(chunks, _)| chunks.concat());
@@ -142,7 +142,7 @@ fn two_segments_of_a_band_that_have_the_same_byte_are_corrupt() {
     let range = ByteRange::at(0, 19);
     let members = layered.bands().flat_map(Band::members).cloned();
     let band = vec![Band::new(vec![range], members.collect())];
-    let image = Image::new(temp.reader(), Manifest { layers: vec![band] });
+    let image = Image::new(temp.reader(), Manifest::unfilled(vec![band]));
     assert_eq!(temp.run(image.list(0, range, 100)).unwrap_err().status, Status::Corrupt);
 }
 
@@ -218,7 +218,7 @@ fn indexes_that_do_not_fit_together_are_read_and_listed_a_stretch_at_a_time() {
         Member { segment: Arc::new(segment), owner: None }
     };
     let band = Band::new(vec![hull], (0..NODES as u32).map(member).collect());
-    let image = Image::new(Arc::new(Interleaved), Manifest { layers: vec![vec![band]] });
+    let image = Image::new(Arc::new(Interleaved), Manifest::unfilled(vec![vec![band]]));
     let read_and_list = async {
         for start in (0..hull.end).step_by(WINDOW as usize) {
             let wanted = extents(&[(start, WINDOW)]);

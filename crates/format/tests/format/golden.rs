@@ -76,6 +76,8 @@ impl Golden {
         self.check("list", samples::described_arrays());
         self.check_second_version("index-encoded", samples::encoded_index());
         self.check_second_version("manifest-encoded", samples::encoded_manifest());
+        assert_eq!(samples::filled_manifest().encode()[2], 3);
+        self.check("manifest-filled", samples::filled_manifest());
         for (name, kept) in
             [("with-list", samples::kept_with_list(70)), ("encoded", samples::kept_encoded(70))]
         {

@@ -9,6 +9,7 @@ use sheaf_core::arrays::{Array, Contents, Element, Metadata, Order, Value};
 use sheaf_core::band::{Band, Member};
 use sheaf_core::draft::{DraftBase, DraftMember, DraftRecord, Stage};
 use sheaf_core::encoded::{Codec, Encoded, EncodedBlock};
+use sheaf_core::fills::Fill;
 use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
 use sheaf_core::folder::{Description, FilePolicy, Format};
 use sheaf_core::image::{
@@ -79,7 +80,7 @@ pub fn manifest() -> Manifest {
     let new = segment(3, ByteRange::at(4096, 8192), Index::Stored(blob(3, 777)));
     let old = segment(1, ByteRange::ALL, Index::Inline(index().encode().into()));
     let under = Band::whole(old).without(&[ByteRange::new(4096, 1 << 14)]).unwrap();
-    Manifest { layers: vec![vec![Band::whole(new)], vec![under]] }
+    Manifest::unfilled(vec![vec![Band::whole(new)], vec![under]])
 }
 
 /// One array of each type.
@@ -222,7 +223,7 @@ pub fn gathered_manifest() -> Manifest {
     let ranges = vec![ByteRange::at(4096, 100), ByteRange::new(5000, segment.hull.end + 9)];
     let owner = |byte| Fingerprint { key: FingerprintKey([7; 16]), product: [byte; 16] };
     let member = |byte| Member { segment: segment.clone(), owner: Some(owner(byte)) };
-    Manifest { layers: vec![vec![Band::new(ranges, vec![member(1), member(0xfe)])]] }
+    Manifest::unfilled(vec![vec![Band::new(ranges, vec![member(1), member(0xfe)])]])
 }
 
 fn span(serial: u32, offset: Option<u64>, length: u64) -> Blob {
@@ -329,7 +330,7 @@ pub fn encoded_manifest() -> Manifest {
     let hull = ByteRange::at(0, 2 << 20);
     let segment =
         Segment { id: object(1), hull, bytes: 131_652, shrinkage: 130_452, index, parts: parts(1) };
-    Manifest { layers: vec![vec![Band::whole(Arc::new(segment))]] }
+    Manifest::unfilled(vec![vec![Band::whole(Arc::new(segment))]])
 }
 
 /// A checkpoint whose list of arrays is at its root.
@@ -344,4 +345,9 @@ pub fn kept_encoded(number: u64) -> KeptCheckpoint {
     kept.root.has_encoded_entries = true;
     kept.report.shrinkage = 1 << 30;
     kept
+}
+
+pub fn filled_manifest() -> Manifest {
+    let fill = |start, cell: &[u8]| Fill::of_cell(ByteRange::at(start, 1 << 33), cell.to_vec());
+    Manifest { fills: vec![fill(3, &[1, 2, 3, 4]), fill(1 << 40, &[0xff])], ..manifest() }
 }

@@ -51,7 +51,7 @@ impl RecordingReader {
         let segment =
             Segment { id: object(0), hull, bytes: SIZE, shrinkage: 0, index, parts: Vec::new() };
         let layers = vec![vec![Band::whole(Arc::new(segment))]];
-        Arc::new(Image::new(self.clone(), Manifest { layers }))
+        Arc::new(Image::new(self.clone(), Manifest::unfilled(layers)))
     }
 }
 

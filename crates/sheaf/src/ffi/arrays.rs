@@ -68,10 +68,11 @@ impl CArray {
         let axes = shape.len();
         let block = Block::whole(name, element, order, shape)
             .halo(&self.halo_before[..axes], &self.halo_after[..axes]);
-        Ok(match self.replicated != 0 || axes == 0 {
-            true => block,
-            false => block.part(&self.start[..axes], &self.count[..axes]),
-        })
+        if self.replicated != 0 || axes == 0 {
+            return Ok(block);
+        }
+        let (start, count) = (&self.start[..axes], &self.count[..axes]);
+        super::maps::mapped(&block, start, count).unwrap_or_else(|| Ok(block.part(start, count)))
     }
 }
 

@@ -7,6 +7,7 @@
 
 mod arrays;
 mod convert;
+mod maps;
 mod metadata;
 
 use std::ffi::{CStr, c_char, c_int, c_void};

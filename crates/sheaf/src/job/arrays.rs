@@ -30,8 +30,9 @@ impl Job {
     /// Saves a checkpoint of all the arrays that any rank lists. A rank may list several blocks of one.
     ///
     /// If every rank lists an array, cells that none holds keep their values if the previous
-    /// checkpoint had the same arrays, and are otherwise zero. An array that some rank omits must be
-    /// covered by the others, or have a `_FillValue` for the rest.
+    /// checkpoint had the same arrays. Otherwise they have its `_FillValue`, or are zero. An array that
+    /// some rank omits must be covered by the others, or have a `_FillValue` for the rest. An array
+    /// that is saved by a map inherits nothing.
     pub fn save(&mut self, file: &str, checkpoint: Checkpoint, views: &[View<'_>]) -> Outcome {
         self.save_with(file, checkpoint, views, &Metadata::default())
     }
@@ -104,7 +105,7 @@ impl Job {
     /// As [`Self::load`], from a checkpoint that has been found already.
     pub fn load_pinned(&mut self, pinned: &Pinned, views: &mut [ViewMut<'_>]) -> Outcome {
         let blocks = RankBlocks::new(views.iter().map(|view| view.0));
-        let rows = blocks.rows(&pinned.arrays, |_| true);
+        let rows = blocks.rows_to_load(&pinned.arrays);
         // SAFETY: the views are borrowed exclusively for the whole call.
         let outcome = self.run(async |member| unsafe {
             call_with_rows(member, CallArguments::LoadPinned(pinned), rows).await

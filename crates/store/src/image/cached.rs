@@ -34,7 +34,7 @@ impl Image {
         wanted: &Extents,
         memory: &Budget,
     ) -> Result<Option<CachedWindow>, SheafError> {
-        if wanted.bytes() < self.reader.stripe() {
+        if wanted.bytes() < self.reader.stripe() || !self.fills_meeting(wanted.hull()).is_empty() {
             return Ok(None);
         }
         let step = self.reader.stripe() / READS_A_STRIPE;

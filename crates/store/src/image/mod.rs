@@ -4,6 +4,7 @@
 //! So nothing is built that grows with the number of pieces.
 
 mod cached;
+mod fills;
 mod indexes;
 mod runs;
 mod stored_window;
@@ -82,9 +83,9 @@ impl Image {
         Self { reader, manifest, indexes }
     }
 
-    /// How many layers it has.
+    /// How many layers it has. If it has fills, those count as the last.
     pub fn depth(&self) -> usize {
-        self.manifest.layers.len()
+        self.manifest.layers.len() + usize::from(!self.manifest.fills.is_empty())
     }
 
     /// The index of `slice`. It must be dropped before another is asked for.
@@ -100,8 +101,11 @@ impl Image {
         range: ByteRange,
         limit: usize,
     ) -> Result<(u64, Extents), SheafError> {
+        let Some(bands) = self.manifest.layers.get(layer) else {
+            return Ok(self.list_fills(range, limit));
+        };
         let mut listed = Extents::default();
-        for band in band::meeting(&self.manifest.layers[layer], range) {
+        for band in band::meeting(bands, range) {
             for range in band.ranges_within(range) {
                 if listed.count() >= limit {
                     return Ok((range.start, listed));
@@ -209,7 +213,7 @@ impl Image {
         Ok(known.end)
     }
 
-    /// Fills `window` with the `wanted` bytes, back to back. What no layer has is zero.
+    /// Fills `window` with the `wanted` bytes, back to back. What no layer or fill has is zero.
     pub async fn read(
         &self,
         wanted: &Extents,
@@ -241,6 +245,7 @@ impl Image {
         layout: &Extents,
         memory: &Budget,
     ) -> Result<(), SheafError> {
+        self.paint_fills(target, wanted, layout);
         let mut fetching = FuturesOrdered::new();
         let mut apply = |(part, mut chunks): (EntryRange, Chunks)| {
             for (length, from, to) in part.copies(wanted, layout) {

@@ -71,7 +71,7 @@ impl Durability {
     ) -> (Self, Next) {
         let layers = [written, inherited].into_iter().filter(|parts| !parts.is_empty());
         let layers = layers.map(|parts| vec![Band::whole(segment(parts, 0))]).collect();
-        let (manifests, origin) = (vec![Manifest { layers }], Origin::Save(vec![CELL]));
+        let (manifests, origin) = (vec![Manifest::unfilled(layers)], Origin::Save(vec![CELL]));
         let machine = MakeDurable::new(attempt, &Default::default(), manifests, origin).into();
         let mut this = Self { machine, lacking: UnconfirmedParts::new(), remedy: None };
         let next = this.advance(None, &[], scenario);

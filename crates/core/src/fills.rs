@@ -1,0 +1,91 @@
+//! What the bytes of an image are where no layer has them, if they are not zero.
+//!
+//! An array's `_FillValue` is stored once, with the array's range, and every reader paints it under the layers.
+//! So a land mask costs a save nothing, however finely it is cut.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ByteRange;
+use crate::codec::at_most;
+
+/// The longest pattern, which is that of the largest number.
+pub const MAX_PATTERN: usize = 16;
+/// The most fills of one image: one for each array.
+pub const MAX_FILLS: usize = crate::arrays::MAX_ARRAYS;
+
+/// A range of a file, and the bytes that repeat in it.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fill {
+    /// Where it counts.
+    pub range: ByteRange,
+    /// The byte at an offset of the file is the one at that offset modulo the pattern's length.
+    /// So cutting the range leaves the pattern as it is.
+    #[serde(deserialize_with = "at_most::<MAX_PATTERN, _, _>")]
+    pub pattern: Vec<u8>,
+}
+
+impl Fill {
+    /// Repeats `cell` from the start of `range`.
+    pub fn of_cell(range: ByteRange, mut cell: Vec<u8>) -> Self {
+        let phase = range.start.checked_rem(cell.len() as u64).unwrap_or(0);
+        cell.rotate_right(phase as usize);
+        Self { range, pattern: cell }
+    }
+
+    /// Whether it has a range and a pattern, within the limits.
+    pub fn is_sound(&self) -> bool {
+        !self.range.is_empty() && (1..=MAX_PATTERN).contains(&self.pattern.len())
+    }
+
+    /// The part of it that is `within`, if any is.
+    pub fn cut_to(&self, within: ByteRange) -> Option<Self> {
+        Some(Self { range: self.range.intersect(within)?, pattern: self.pattern.clone() })
+    }
+
+    /// Gives `bytes` the values that it has from the file's `offset` on.
+    pub fn paint(&self, offset: u64, bytes: &mut [u8]) {
+        let phase = (offset % self.pattern.len() as u64) as usize;
+        let mut painted = bytes.len().min(self.pattern.len());
+        let values = self.pattern.iter().cycle().skip(phase);
+        bytes[..painted].iter_mut().zip(values).for_each(|(byte, value)| *byte = *value);
+        while painted < bytes.len() {
+            let more = painted.min(bytes.len() - painted);
+            bytes.copy_within(..more, painted);
+            painted += more;
+        }
+    }
+}
+
+/// Those of the sorted `fills` that meet `range`.
+pub fn meeting(fills: &[Fill], range: ByteRange) -> &[Fill] {
+    let rest = &fills[fills.partition_point(|fill| fill.range.end <= range.start)..];
+    &rest[..rest.partition_point(|fill| fill.range.start < range.end)]
+}
+
+/// What is left of the sorted `fills` outside the sorted `holes`.
+pub fn without(fills: &[Fill], holes: &[ByteRange]) -> Vec<Fill> {
+    let mut left = Vec::new();
+    for fill in fills {
+        left.extend(fill.range.without(holes).filter_map(|part| fill.cut_to(part)));
+    }
+    left
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_part_of_a_fill_has_the_cells_of_the_whole_wherever_that_begins() {
+        for start in 0..9 {
+            let fill = Fill::of_cell(ByteRange::at(start, 40), vec![1, 2, 3, 4]);
+            let whole = [1, 2, 3, 4].repeat(10);
+            for (skipped, length) in [(0, 40), (1, 2), (3, 30), (7, 0), (39, 1)] {
+                let mut bytes = vec![0; length];
+                let part = fill.cut_to(ByteRange::new(start + skipped as u64, 99)).unwrap();
+                part.paint(part.range.start, &mut bytes);
+                assert_eq!(bytes, whole[skipped..][..length]);
+            }
+        }
+    }
+}
