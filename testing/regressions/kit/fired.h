@@ -9,11 +9,13 @@
 #include <unistd.h>
 
 static inline void mark(const char *state, const char *fault, const char *detail) {
-#ifdef MARKS
-    char link[sizeof MARKS + 240];
+#ifdef HAS_MARKS
+    extern const char marks_folder[] __attribute__((visibility("hidden")));
+    size_t length = strlen(marks_folder) + 1;
+    char link[length + 240];
     int saved = errno;
-    snprintf(link, sizeof link, MARKS "/%s %.200s", state, fault);
-    for (char *slash = link + sizeof MARKS; (slash = strchr(slash, '/'));) *slash = '|';
+    snprintf(link, sizeof link, "%s/%s %.200s", marks_folder, state, fault);
+    for (char *slash = link + length; (slash = strchr(slash, '/'));) *slash = '|';
     syscall(SYS_symlinkat, *detail ? detail : "-", AT_FDCWD, link);
     errno = saved;
 #endif

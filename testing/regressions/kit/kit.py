@@ -22,6 +22,8 @@ from pathlib import Path
 import numpy as np
 
 sys.dont_write_bytecode = True
+from compile_cache import build_once
+
 KIT = Path(__file__).resolve().parent
 BUILD = Path(os.environ.get("SHEAF_BUILD", "target/release")).resolve()
 SCRATCH = Path(tempfile.mkdtemp(prefix="repro-"))
@@ -152,7 +154,11 @@ def compiled(source, *flags, cc="cc"):
     # Otherwise a thread could run what another is still writing.
     with COMPILING:
         if not out.exists():
-            run(cc, "-O2", source, "-o", out, *flags)
+            # Fortran's compilers leave modules too, which a later compilation may need.
+            if Path(source).suffix == ".c":
+                build_once([cc, "-O2", source, *flags], source, out, SCRATCH, run)
+            else:
+                run(cc, "-O2", source, "-o", out, *flags)
     return out
 
 
@@ -164,13 +170,24 @@ def client(source):
 def shim(source):
     """A library for LD_PRELOAD. If it includes operations.h or fired.h, the script misses unless it fires."""
     text = Path(source).read_text()
-    flags = [KIT / "operations.c"] if '#include "operations.h"' in text else []
-    if flags or '#include "fired.h"' in text:
-        marks = SCRATCH / f"{Path(source).name}.marks"
-        marks.mkdir(exist_ok=True)
-        marks.chmod(0o777)
-        flags += [f"-I{KIT}", f'-DMARKS="{marks}"']
-    return compiled(source, "-shared", "-fPIC", *flags, "-ldl")
+    sees_operations = '#include "operations.h"' in text
+    if not sees_operations and '#include "fired.h"' not in text:
+        return compiled(source, "-shared", "-fPIC", "-ldl")
+    marks = SCRATCH / f"{Path(source).name}.marks"
+    marks.mkdir(exist_ok=True)
+    marks.chmod(0o777)
+    # Only this line is the script's own. The rest is compiled once for all.
+    where = SCRATCH / f"{Path(source).name}.where.c"
+    out = SCRATCH / f"{Path(source).stem}.cc"
+    with COMPILING:
+        if not out.exists():
+            where.write_text(f'__attribute__((visibility("hidden"))) const char marks_folder[] = "{marks}";\n')
+            parts = [source, KIT / "operations.c"] if sees_operations else [source]
+            objects = [SCRATCH / f"{Path(source).stem}.{index}.o" for index in range(len(parts))]
+            for part, built in zip(parts, objects):
+                build_once(["cc", "-O2", "-c", "-fPIC", f"-I{KIT}", "-DHAS_MARKS", part], part, built, SCRATCH, run)
+            run("cc", "-shared", "-fPIC", *objects, where, "-o", out, "-ldl")
+    return out
 
 
 def mark_name(fault):
