@@ -5,7 +5,7 @@ from ._arrays import NativeBlock
 from ._metadata import PlainMetadata
 
 class Map:
-    def __new__(cls, ids: ReadableBuffer, owned: int) -> Map: ...
+    def __new__(cls, ids: memoryview, owned: int) -> Map: ...
 
 class Pinned:
     @property
