@@ -78,6 +78,12 @@ in_both_formats! {
         checkpoints_that_were_gone_back_over_were_never_committed,
         a_number_that_is_used_again_is_another_checkpoint,
         going_back_needs_a_checkpoint_that_is_kept;
+    pins:
+        a_pinned_checkpoint_neither_expires_nor_counts,
+        nobody_goes_back_past_a_pin_by_hand,
+        keep_every_pins_the_multiples_as_they_are_saved,
+        one_of_many_that_is_unpinned_expires,
+        one_checkpoint_is_removed_unless_it_is_the_newest;
     compression:
         compressed_saves_are_read_on_every_path,
         a_series_of_fields_is_restarted_on_either_grid;

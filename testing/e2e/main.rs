@@ -49,6 +49,7 @@ mod old_files;
 mod operating;
 mod other_users;
 mod patterns;
+mod pins;
 mod quorum;
 mod reconnecting;
 mod regrid;

@@ -160,6 +160,20 @@ fn recovers(rig: &Rig, has_backup: bool) {
 }
 
 #[test]
+fn a_pin_survives_a_recovery() {
+    let rig = Rig::new();
+    let pinned = rig.save_whole("f", 1, MIB);
+    succeeds(&mut rig.sheaf("pin f 1"));
+    LocalCluster::down(rig.dir()).unwrap();
+    rig.destroy(Role::Catalog.number(0));
+    succeeds(&mut rig.sheaf("up ."));
+    succeeds(&mut rig.sheaf("recover"));
+    (2..=4).for_each(|number| drop(rig.save_whole("f", number, MIB)));
+    assert_eq!(crate::pins::pins(&rig), [(1, "by_hand".into())]);
+    rig.load("f", Some(1), &whole(MIB, 2), &pinned).unwrap();
+}
+
+#[test]
 fn an_old_catalog_is_recovered_although_a_server_is_lost_too() {
     recovers(&Rig::new(), true);
 }

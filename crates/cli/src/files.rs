@@ -9,6 +9,7 @@ use futures::{StreamExt, stream};
 use serde::{Serialize, Serializer};
 use sheaf_coordinator::StoreClient;
 use sheaf_core::arrays::{Array, ArrayMetadata, Attributes, Contents};
+use sheaf_core::expiry::Pin;
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{Checkpoint, FileName, Report, SheafError, Status};
 use sheaf_local::CommandClient;
@@ -84,6 +85,9 @@ struct ListedCheckpoint {
     /// What the declared bytes take once they are compressed, without parity.
     stored: u64,
     committed: String,
+    /// Why it does not expire.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pinned: Option<Pin>,
     report: Report,
     #[serde(flatten, serialize_with = "as_arrays_and_attributes")]
     contents: Contents,
@@ -159,6 +163,7 @@ impl ListedCheckpoint {
             declared: kept.declared,
             stored: kept.declared.saturating_sub(kept.report.shrinkage),
             committed: humantime::format_rfc3339_seconds(show::date(kept.time)).to_string(),
+            pinned: kept.pin,
             report: *kept.report.clone(),
             arrays_unreadable: contents.as_ref().err().map(|why| why.message.clone()),
             contents: contents.unwrap_or_default(),
@@ -219,6 +224,7 @@ impl fmt::Display for Listing {
         });
         show::table(["FILE", "CHECKPOINT", "SIZE", "DECLARED", "COMMITTED", "STORED"], rows)
             .fmt(formatter)?;
+        self.files.iter().try_for_each(|file| file.show_pins(formatter))?;
         for DamagedCheckpoint { reason, .. } in self.files.iter().flat_map(|file| &file.damaged) {
             write!(formatter, "\nWarning: {reason}")?;
         }
@@ -227,6 +233,16 @@ impl fmt::Display for Listing {
 }
 
 impl ListedFile {
+    /// Says why checkpoints are pinned, once for each reason that neighbours share.
+    fn show_pins(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let pinned = self.checkpoints.iter().filter_map(|it| Some((it.number, it.pinned?)));
+        for alike in Vec::from_iter(pinned).chunk_by(|one, next| one.1 == next.1) {
+            let numbers = Vec::from_iter(alike.iter().map(|(number, _)| number.to_string()));
+            write!(formatter, "\n{} {}: {}", self.name, numbers.join(", "), alike[0].1)?;
+        }
+        Ok(())
+    }
+
     /// Shows each list of arrays once, under the checkpoints that have it, and then their attributes.
     fn show_arrays(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let are_alike = |one: &ListedCheckpoint, next: &ListedCheckpoint| {
@@ -275,9 +291,11 @@ fn show_attributes(
 /// Remove a file with all its checkpoints, and free its space
 ///
 /// With --after, go back instead: the checkpoints above N count as never committed, and their
-/// numbers may be used again.
+/// numbers may be used again. That is refused if one of them is pinned by hand.
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  sheaf rm ocean\n  sheaf rm ocean --after 60")]
+#[command(
+    after_help = "Examples:\n  sheaf rm ocean\n  sheaf rm ocean --after 60\n  sheaf rm ocean --checkpoint 30"
+)]
 pub struct Remove {
     /// The file
     #[arg(value_parser = file_name)]
@@ -285,6 +303,9 @@ pub struct Remove {
     /// Remove only the checkpoints above this one, which must be kept and is then the newest
     #[arg(long, value_name = "N")]
     after: Option<u64>,
+    /// Remove only this checkpoint, pinned or not, which must not be the newest
+    #[arg(long, value_name = "N", conflicts_with = "after")]
+    checkpoint: Option<u64>,
     #[command(flatten)]
     location: LocationOption,
 }
@@ -297,6 +318,9 @@ impl Remove {
         let CommandClient { runtime, store, .. } = &client;
         if let Some(number) = self.after {
             return Ok(runtime.block_on(store.go_back(&self.file, Checkpoint(number)))?);
+        }
+        if let Some(number) = self.checkpoint {
+            return Ok(runtime.block_on(store.remove_one(&self.file, Checkpoint(number)))?);
         }
         let removed = runtime.block_on(store.remove(&self.file));
         // A file that was never committed may have a draft too. What is left now, a sweep frees later.

@@ -17,6 +17,7 @@ mod metrics;
 mod mount;
 mod output;
 mod own_host;
+mod pins;
 mod purge;
 mod recover;
 mod replacement;
@@ -34,6 +35,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
+use sheaf_core::expiry::Pin;
 use sheaf_local::Role;
 
 const AFTER_HELP: &str = "\
@@ -50,6 +52,7 @@ Environment:
   SHEAF_STORE       a folder to keep checkpoints in, which all nodes see
   SHEAF_FORMAT      how new files are stored there: segments or flat
   SHEAF_KEEP        how many checkpoints of each are kept
+  SHEAF_KEEP_EVERY  pin the checkpoints whose numbers are multiples of this
   SHEAF_CLUSTER     or else a cluster file, with secret/ beside it
   SHEAF_LOG         what to log, such as debug or warn,sheaf_server=info
   SHEAF_LOG_FORMAT  json, for one object a line
@@ -73,6 +76,14 @@ enum Command {
     Top(top::Args),
     Ls(files::ListArgs),
     Rm(files::Remove),
+    /// Keep a checkpoint until it is unpinned or removed
+    ///
+    /// It then neither expires nor counts as one of those that are kept, and nobody can go back past it.
+    #[command(after_help = "Example:\n  sheaf pin ocean 60")]
+    Pin(pins::Args),
+    /// Let a pinned checkpoint, or one that was copied here, expire like any other
+    #[command(after_help = "Example:\n  sheaf unpin ocean 60")]
+    Unpin(pins::Args),
     Verify(verify::Verify),
     Recover(recover::Recover),
     Purge(purge::Args),
@@ -106,6 +117,8 @@ impl Command {
             Self::Top(args) => args.run(),
             Self::Ls(args) => args.run(),
             Self::Rm(args) => args.run(),
+            Self::Pin(args) => args.run(Some(Pin::ByHand)),
+            Self::Unpin(args) => args.run(None),
             Self::Verify(args) => args.run(),
             Self::Recover(args) => args.run(),
             Self::Purge(args) => args.run(),

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use sheaf_core::arrays::Contents;
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::encoded::Compression;
+use sheaf_core::expiry::Pin;
 use sheaf_core::folder::{FilePolicy, Format};
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::numbers::Confirmers;
@@ -143,6 +144,13 @@ impl<'a> Attempt<'a> {
     /// How many checkpoints its file is to keep.
     pub fn keep(&self) -> u32 {
         self.file_policy.map_or(self.policy.keep, |policy| policy.keep.get())
+    }
+
+    /// The pin that a checkpoint gets if the attempt commits it under this `number`.
+    pub fn pin_at_save(&self, number: Checkpoint) -> Option<Pin> {
+        let cluster = &self.context.cluster;
+        let keep_every = cluster.folder.map_or(cluster.keep_every, |options| options.keep_every);
+        Pin::at_save(number, keep_every)
     }
 
     /// Servers that nothing may be written to.

@@ -191,7 +191,10 @@ impl<'a> RunningCall<'a> {
             self.attempt.context.backend.begin_save(&mut self.attempt, intent).await?;
             self.save_over(&file, summary, size, &arrays, inherited).await
         };
-        let mut root = lease.during(save).await?;
+        let mut root = match lease.during(save).await {
+            Ok(root) => root,
+            Err(error) => return Err(self.attempt.context.with_remark_on_pins(&file, error).await),
+        };
         let base = base.map(|base| base.attempt);
         loop {
             match self.attempt.commit_checkpoint(&file, base, root.clone()).await {

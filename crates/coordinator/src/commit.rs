@@ -46,6 +46,7 @@ impl Attempt<'_> {
             arrays: Default::default(),
             replaces: 0,
             lineage: None,
+            pin: None,
         };
         let report = self.context.backend.commit(self, file, base, new).await?;
         events::committed(self.id, file, &report);

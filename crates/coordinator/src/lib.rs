@@ -28,6 +28,7 @@ mod lost_run;
 mod maintenance;
 mod naming;
 mod open;
+mod pins;
 mod planner;
 mod pool;
 mod proxies;

@@ -56,6 +56,9 @@ pub struct Cluster {
     /// This process's `SHEAF_KEEP`, if it saves to servers.
     #[serde(skip)]
     pub asked_keep: Option<NonZero<u32>>,
+    /// This process's `SHEAF_KEEP_EVERY`, if it saves to servers.
+    #[serde(skip)]
+    pub keep_every: Option<NonZero<u64>>,
     /// What the code above the backends must know of this kind of store.
     #[serde(skip)]
     pub traits: StoreTraits,
@@ -254,6 +257,7 @@ impl Default for Cluster {
             aggregators_in_job: false,
             folder: None,
             asked_keep: None,
+            keep_every: None,
             traits: StoreTraits::default(),
             stripe: Self::MAX_STRIPE,
         }

@@ -349,6 +349,7 @@ impl KeptCheckpoint {
             arrays: Default::default(),
             replaces: 0,
             lineage: None,
+            pin: None,
         }
     }
 

@@ -6,6 +6,7 @@ mod links;
 mod mark;
 mod names;
 mod outline;
+mod place;
 
 use std::fmt;
 use std::num::NonZero;
@@ -13,14 +14,14 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::history::{
-    Asks, Condition, Description, Expiry, FEW_FILES, Found, error_for_absent, record_of,
-};
+pub use self::history::{Asks, Description, FEW_FILES, Found, error_for_absent, record_of};
 pub use self::links::{is_link_on_the_way, link_on_the_way};
 pub use self::mark::{GoneBack, Mark, Stamp};
 pub use self::names::*;
 pub use self::outline::{DirMark, Outline};
+pub use self::place::{DirIdentity, Place, Standing};
 use crate::FileName;
+pub use crate::expiry::Condition;
 
 /// How many checkpoints of a new file are kept, unless `SHEAF_KEEP` is set.
 const DEFAULT_KEEP: NonZero<u32> = NonZero::new(2).unwrap();
@@ -62,13 +63,15 @@ impl fmt::Display for Format {
     }
 }
 
-/// What a job asks for, with `SHEAF_FORMAT` and `SHEAF_KEEP`.
+/// What a job asks for, with `SHEAF_FORMAT`, `SHEAF_KEEP` and `SHEAF_KEEP_EVERY`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct FolderOptions {
     /// The format of new files.
     pub format: Format,
     /// How many checkpoints to keep, if the job says.
     pub keep: Option<NonZero<u32>>,
+    /// The checkpoints whose numbers are multiples of this are pinned as they are saved.
+    pub keep_every: Option<NonZero<u64>>,
     /// The user's own `DIR/FILE` that is being imported, and so may be replaced while it has this stamp.
     pub adopts: Option<Stamp>,
     /// Whether the job is one rank that only reads, and must leave the folder as it is.

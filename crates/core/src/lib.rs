@@ -17,6 +17,7 @@ pub mod durable;
 pub mod encoded;
 mod error;
 pub mod etcd_start;
+pub mod expiry;
 pub mod extents;
 pub mod file_errors;
 pub mod fingerprint;

@@ -6,15 +6,20 @@
 //! An attempt's outcome is written once: either the coordinator decides it, or someone declares
 //! the run lost, and whichever comes second finds the first and changes nothing.
 
+mod numbers;
+mod pins;
+
 use std::collections::BTreeSet;
 use std::num::NonZero;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::numbers::Numbers;
 use crate::arrays::Contents;
 use crate::codec::{at_most, checked};
 use crate::draft::{DraftRecord, Lineage};
+use crate::expiry::Pin;
 use crate::folder::{FilePolicy, Format};
 use crate::image::Root;
 use crate::{
@@ -216,6 +221,8 @@ pub struct KeptCheckpoint {
     pub replaces: u64,
     /// Absent unless a job's draft has committed it.
     pub lineage: Option<Lineage>,
+    /// Why it does not expire, if it does not.
+    pub pin: Option<Pin>,
 }
 
 /// A list of arrays in a checkpoint's record, where earlier versions kept it. It is empty if the list is at
@@ -243,7 +250,7 @@ pub fn next_number(newest: Checkpoint, file: &FileName) -> Result<Checkpoint, Sh
 }
 
 /// A checkpoint's number, and the attempt that saved it unless damage hides that.
-type Identity = (Checkpoint, Option<AttemptId>);
+pub type Identity = (Checkpoint, Option<AttemptId>);
 
 /// Whether what is there `now` may be the checkpoint that was `seen`, and has been damaged since.
 fn may_be(now: Identity, seen: Identity) -> bool {
@@ -265,7 +272,8 @@ pub struct File {
     /// The checkpoints that are kept, oldest first.
     #[serde(deserialize_with = "at_most::<MAX_KEPT, _, _>")]
     pub checkpoints: Vec<KeptCheckpoint>,
-    /// The numbers that were committed and have since been reclaimed, oldest first.
+    /// The numbers that were committed and have since been reclaimed, oldest first. Some of them may still
+    /// be kept, as a pinned one is. That is harmless, since those are looked up first.
     #[serde(deserialize_with = "at_most::<MAX_SERIES, _, _>")]
     pub expired: Vec<ExpiredSeries>,
     /// How it is stored. On servers a file has none unless `SHEAF_KEEP` has given it its own number.
@@ -280,11 +288,13 @@ pub struct File {
 }
 
 checked! {
-    /// Its numbers rise, from those that have expired to the newest.
+    /// Its kept numbers rise, and so do those that have expired, which are all below the newest.
     file: File => {
         let expired = file.expired.iter().map(|series| (series.first, series.last));
-        let spans = expired.chain(file.checkpoints.iter().map(|it| (it.number.0, it.number.0)));
-        spans.clone().all(|(first, last)| first <= last) && spans.is_sorted_by(|a, b| a.1 < b.0)
+        let spans = expired.chain(file.checkpoints.last().map(|it| (it.number.0, it.number.0)));
+        spans.clone().all(|(first, last)| first <= last)
+            && spans.is_sorted_by(|a, b| a.1 < b.0)
+            && file.checkpoints.is_sorted_by(|a, b| a.number < b.number)
     }
 }
 
@@ -422,7 +432,7 @@ impl File {
         &mut self,
         name: &FileName,
         base: Option<AttemptId>,
-        new: KeptCheckpoint,
+        mut new: KeptCheckpoint,
         keep: u32,
         stored_size: fn(&Self) -> usize,
     ) -> Result<(), SheafError> {
@@ -433,18 +443,17 @@ impl File {
                 new.number
             )));
         }
-        self.checkpoints.pop_if(|base| base.number >= new.first_number() && new.replaces > 0);
-        self.checkpoints.push(new);
-        let newest =
-            self.checkpoints.split_off(self.checkpoints.len().saturating_sub(keep as usize));
-        for old in std::mem::replace(&mut self.checkpoints, newest) {
-            self.expire_replaced_by(&old);
-            self.expire(old.number.0);
+        if name.draft_owner().is_some() {
+            // A revision may be a copy of a pinned checkpoint's record.
+            self.checkpoints.iter_mut().chain([&mut new]).for_each(|revision| revision.pin = None);
         }
+        self.expire_under(&new, keep);
+        self.checkpoints.push(new);
         if self.checkpoints.len() > MAX_KEPT || stored_size(self) > MAX_RECORD {
             return Err(Status::NoSpace.because(format!(
-                "the catalog has no room for {} checkpoints of {name}: keep fewer, with `sheaf keep N {name}`",
-                self.checkpoints.len()
+                "the catalog has no room for {} checkpoints of {name}: keep fewer, with `sheaf keep N {name}`{}",
+                self.checkpoints.len(),
+                self.remark_on_pins(name),
             )));
         }
         Ok(())
@@ -463,7 +472,7 @@ impl File {
     ) -> Result<(), SheafError> {
         if self.is_removal_due(name, after, seen)? {
             match after {
-                Some(number) => self.checkpoints.retain(|kept| kept.number <= number),
+                Some(number) => self.go_back_to(number),
                 None => *self = Self::default(),
             }
         }
@@ -477,7 +486,7 @@ impl File {
     ///
     /// # Errors
     /// If checkpoint `after` was not kept then. [`Status::Conflict`] if it is not any more, or if a
-    /// later save may have been built on what is to be removed.
+    /// later save may have been built on what is to be removed, or if that is pinned by hand.
     pub fn is_removal_due(
         &self,
         name: &FileName,
@@ -493,6 +502,7 @@ impl File {
         // All the others were committed before the newest.
         let Some(newest) = self.identities().max() else { return Ok(true) };
         if seen.identities().any(|it| may_be(newest, it)) {
+            after.map_or(Ok(()), |number| self.check_no_pin_after(name, number))?;
             return Ok(true);
         }
         let mut doomed = seen.identities().filter(|(number, _)| Some(*number) > after);
@@ -515,7 +525,7 @@ impl File {
         }
     }
 
-    /// The expired numbers must all be below the kept ones, so these had to wait for `old` to expire.
+    /// While `old` is kept, it tells of these itself.
     fn expire_replaced_by(&mut self, old: &KeptCheckpoint) {
         let unused = self.expired.last().map_or(1, |series| series.last + 1);
         let first = old.first_number().0.max(unused);
@@ -525,12 +535,7 @@ impl File {
     }
 
     pub(crate) fn expire(&mut self, number: u64) {
-        match self.expired.last_mut() {
-            Some(series) if series.first == series.last || number - series.last == series.step => {
-                (series.step, series.last) = (number - series.last, number);
-            }
-            _ => self.expired.push(ExpiredSeries { first: number, last: number, step: 1 }),
-        }
+        numbers::push(&mut self.expired, number);
         if self.expired.len() > MAX_SERIES {
             let first = self.expired.remove(0).first;
             self.expired[0] = ExpiredSeries { first, step: 1, ..self.expired[0] };
@@ -539,9 +544,10 @@ impl File {
 
     /// Points a checkpoint at its repaired manifest, if it is still kept and still has the old one.
     pub fn repair(&mut self, before: &KeptCheckpoint, root: &Root) {
-        if let Some(checkpoint) =
-            self.checkpoints.iter_mut().find(|checkpoint| *checkpoint == before)
-        {
+        let is_unchanged = |it: &&mut KeptCheckpoint| {
+            (it.number, it.attempt) == (before.number, before.attempt) && it.root == before.root
+        };
+        if let Some(checkpoint) = self.checkpoints.iter_mut().find(is_unchanged) {
             checkpoint.root = root.clone();
         }
     }

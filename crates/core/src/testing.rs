@@ -85,6 +85,7 @@ pub fn checkpoint(number: u64, data: &[ObjectId]) -> KeptCheckpoint {
         arrays,
         replaces: 0,
         lineage: None,
+        pin: None,
     }
 }
 

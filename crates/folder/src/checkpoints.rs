@@ -4,18 +4,18 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use sheaf_core::folder::{
-    CHECKPOINTS_SUFFIX, Condition, DESCRIPTION, Description, FROM_DIR, FilePolicy, FolderOptions,
-    Format, Found, Outline, error_for_absent, file_path, flat_image, link_on_the_way, object_path,
-    parse_checkpoint, parse_keep_note, parse_object, record_of, work_dir,
+    CHECKPOINTS_SUFFIX, Condition, DESCRIPTION, Description, FROM_DIR, Format, Found,
+    error_for_absent, file_path, flat_image, link_on_the_way, object_path, parse_checkpoint,
+    parse_keep_note, parse_object, record_of, work_dir,
 };
 use sheaf_core::records::{File, KeptCheckpoint};
-use sheaf_core::{AttemptId, Checkpoint, FileName, ObjectId, SheafError, Status, timeouts};
+use sheaf_core::{AttemptId, Checkpoint, FileName, ObjectId, SheafError, Status};
 use sheaf_format::folder::from_file;
 use sheaf_fs::{parent_dir, within_from};
 
 use super::Folder;
 use super::afresh::{may_be_stale, unless_absent};
-use super::objects::{AT_ONCE, for_all};
+use super::objects::for_all;
 use super::stuck::Late;
 
 /// The directory `FILE.sheaf`, which need not exist.
@@ -313,52 +313,9 @@ impl Checkpoints {
         let numbers = twice_if_denied(|| self.numbers()).await?;
         let older = numbers.into_iter().filter(|number| *number < newest.number);
         let older = for_all(older, async |number| self.get_even_if_closed(number).await).await?;
-        Ok(record_of(older.into_iter().flatten().chain([newest]).collect()))
-    }
-
-    /// What the file remembers, for a job with these `options`. Nothing, if it has no checkpoint.
-    pub async fn policy(&self, options: FolderOptions) -> Result<Option<FilePolicy>, SheafError> {
-        /// As many as are read at once. A file may keep thousands.
-        const CONSULTED: usize = AT_ONCE;
-        let mut names = self.folder.list(&self.dir).await?;
-        let numbers = numbers_in(&names);
-        let read = async |number: Checkpoint| match self.policy_of(number).await {
-            Err(error) if is_damage(&error) || error.status == Status::Denied => Ok(None),
-            policy => policy,
-        };
-        let mut policy: Option<FilePolicy> = None;
-        for batch in numbers.rchunks(CONSULTED) {
-            let found = for_all(batch.to_vec(), &read).await?;
-            // Going back may have removed it since the listing, and has then left its note first.
-            if found.contains(&None) {
-                names.extend(self.folder.list(&self.dir).await?);
-            }
-            policy = found.into_iter().flatten().fold(policy, |all, one| Some(one.after(all)));
-            // The rest matter only if this policy would make several of them expire.
-            if policy.is_some_and(|policy| policy.keep.get() as usize >= numbers.len()) {
-                break;
-            }
-        }
-        if policy.is_none() && !numbers.is_empty() && self.is_flat().await? {
-            policy = Some(options.new_policy(Format::Flat));
-        }
-        // A note holds even if no description has answered.
-        let noted = keep_noted_in(&names).filter(|_| !numbers.is_empty());
-        let noted = noted.map(|keep| FilePolicy { format: Format::Segments, keep });
-        Ok(noted.map(|noted| noted.after(policy)).or(policy))
-    }
-
-    /// The policy under which checkpoint `number` was saved, unless that cannot be learned.
-    async fn policy_of(&self, number: Checkpoint) -> Result<Option<FilePolicy>, SheafError> {
-        let found = match self.get_unless_stuck(number, timeouts::FOLDER_LATE_CALL).await {
-            Ok(found) => found?,
-            // It could only ask to keep more, and nothing expires until that is known.
-            Err(Late) if self.folder.images_in(&self.dir_of(number)).await?.is_empty() => {
-                return Ok(self.outline(number).await?.as_ref().map(Outline::policy));
-            }
-            Err(Late) => self.get(number).await?,
-        };
-        Ok(found.as_ref().and_then(Found::policy))
+        let mut directories = Vec::from_iter(older.into_iter().flatten().chain([newest]));
+        self.work_out_pins(&mut directories).await?;
+        Ok(record_of(directories))
     }
 
     /// Whether the file is flat. If no description says, an image in one of its directories does.
@@ -402,7 +359,8 @@ impl Checkpoints {
         }
     }
 
-    async fn find(&self, number: Option<Checkpoint>) -> Result<Found, SheafError> {
+    /// The directory that has this `number`, or else the newest. It fails if there is none.
+    pub async fn find(&self, number: Option<Checkpoint>) -> Result<Found, SheafError> {
         let file = &self.file;
         let Some(number) = number else {
             let none = || Status::NotCommitted.because(format!("{file} has no checkpoint"));

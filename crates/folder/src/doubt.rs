@@ -21,7 +21,7 @@ use std::time::Duration;
 use futures::future::join;
 use sheaf_core::folder::{Condition, DAMAGED_DIR, Description, Format, Found, OWN_DIR, Stamp};
 use sheaf_core::folder::{damage_note, parse_damage_note, rot_note};
-use sheaf_core::records::KeptCheckpoint;
+use sheaf_core::records::{KeptCheckpoint, Numbers};
 use sheaf_core::timeouts::FOLDER_SLOWEST_LOOK;
 use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status};
 
@@ -29,6 +29,7 @@ use super::change::Change;
 use super::checkpoints::objects_named_in;
 use super::objects::for_all;
 use super::ownership::unless_unreadable;
+use super::pins::without_pinned;
 use super::{Checkpoints, Save};
 
 /// A save reads at most so many images for each checkpoint that may then expire.
@@ -165,9 +166,15 @@ impl Checkpoints {
         Ok(Vec::from_iter(names.iter().filter_map(|name| parse_damage_note(&self.file, name))))
     }
 
-    /// Removes the notes for those of the `rotten` that are not among the `numbers` any more.
-    pub(super) async fn forget_rot(&self, rotten: &Rotten, numbers: &[Checkpoint]) {
-        for &(number, attempt) in rotten.iter().filter(|(noted, _)| !numbers.contains(noted)) {
+    /// Removes the notes for those of the `rotten` that are not among the `numbers` or the `pinned` any more.
+    pub(super) async fn forget_rot(
+        &self,
+        rotten: &Rotten,
+        numbers: &[Checkpoint],
+        pinned: &Numbers,
+    ) {
+        let is_there = |number: &Checkpoint| numbers.contains(number) || pinned.contains(*number);
+        for &(number, attempt) in rotten.iter().filter(|(noted, _)| !is_there(noted)) {
             self.folder.files.remove(&damage_note(&self.file, number, attempt)).await.ok();
         }
     }
@@ -250,9 +257,12 @@ impl Change {
         Ok(())
     }
 
-    /// Reads all that is in doubt among the `keep` newest checkpoints, if there are others.
-    pub(super) async fn clear_kept_of_doubt(&self, keep: usize) -> Result<(), SheafError> {
-        let numbers = self.checkpoints.numbers().await?;
+    /// Reads all that is in doubt among the `keep` newest of these `numbers`, if there are others.
+    pub(super) async fn clear_kept_of_doubt(
+        &self,
+        numbers: &[Checkpoint],
+        keep: usize,
+    ) -> Result<(), SheafError> {
         if numbers.len() <= keep {
             return Ok(());
         }
@@ -267,11 +277,11 @@ impl Save {
         next: &Description,
     ) -> Result<(), SheafError> {
         let change = &self.change;
-        let wanted = next.policy.keep.get() as usize - 1;
+        let wanted = next.policy.keep.get() as usize - usize::from(next.checkpoint.pin.is_none());
         if next.policy.format != Format::Flat || wanted == 0 || self.base.is_none() {
             return Ok(());
         }
-        let numbers = change.checkpoints.numbers().await?;
+        let numbers = without_pinned(change.checkpoints.numbers().await?, &next.pinned_before);
         let (surplus, staying) = numbers.split_at(numbers.len().saturating_sub(wanted));
         // A file may keep thousands, and any that is in doubt will be among the oldest one day.
         let oldest = &staying[..staying.len().min(READS_FOR_AN_EXPIRY)];

@@ -18,8 +18,9 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use futures::future::join3;
+use sheaf_core::expiry::{Condition, Expiry};
 use sheaf_core::folder::{
-    Asks, Condition, Description, Expiry, FEW_FILES, FolderOptions, Found, group_of, object_path,
+    Asks, Description, FEW_FILES, FolderOptions, Found, Standing, group_of, object_path,
 };
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::retry::may_pass;
@@ -28,20 +29,21 @@ use sheaf_net::Step;
 
 use super::Folder;
 use super::change::Change;
-use super::checkpoints::{is_damage, keep_noted_in};
+use super::checkpoints::{is_damage, keep_noted_in, numbers_in};
 use super::doubt::Rotten;
 use super::objects::for_all;
+use super::pins::without_pinned;
 use super::stuck::Late;
 
-/// While a file has fewer checkpoints than it keeps, so many are looked at. The rest are taken to be
-/// whole, since none can expire for their sake.
+/// While a file has fewer checkpoints than it keeps, so many are looked at. The rest stay, and none
+/// can expire for their sake.
 const MOST_INSPECTED: usize = 8;
 
 /// When the old checkpoints expire.
 pub(super) enum Due {
     /// These do, as soon as the commit is durable.
     Now(Result<Vec<Checkpoint>, SheafError>),
-    /// Nothing has been looked at yet. The file has these numbers.
+    /// Nothing has been looked at yet. The file has these numbers, beside those that are known to be pinned.
     AfterOutcome(Vec<Checkpoint>),
 }
 
@@ -58,7 +60,15 @@ pub(super) struct PushedOut {
 struct Inspected {
     number: Checkpoint,
     condition: Condition,
+    standing: Standing,
     asks: Asks,
+}
+
+impl Inspected {
+    /// A checkpoint that neither expires nor counts, since too little is known of it.
+    fn unknown(number: Checkpoint, asks: Asks) -> Self {
+        Self { number, condition: Condition::Unknown, standing: Standing::Unplaced, asks }
+    }
 }
 
 /// How many of the file's `numbers` should have expired before the checkpoint that has this `description`.
@@ -69,7 +79,7 @@ fn missed(description: &Description, numbers: &[Checkpoint]) -> usize {
 
 /// Those of the `inspected` that expire under the checkpoint that has this `description`, if that is whole.
 fn pushed_out_by(description: &Description, inspected: &[Inspected]) -> Vec<Checkpoint> {
-    let mut expiry = Expiry::new(description.policy, &description.checkpoint);
+    let mut expiry = Expiry::new(description.policy.keep.get(), &description.checkpoint);
     let expiring = inspected.iter().filter(|it| expiry.expires(it.number, it.condition));
     expiring.map(|older| older.number).collect()
 }
@@ -89,11 +99,14 @@ impl Folder {
 impl Change {
     /// Begins the expiry under the checkpoint just `committed`, by a job with these `options`.
     pub(super) async fn plan_expiry(&self, committed: &Description, options: FolderOptions) -> Due {
-        let numbers = match self.checkpoints.numbers().await {
-            Ok(numbers) => numbers,
+        let names = match self.folder.list(&self.checkpoints.dir).await {
+            Ok(names) => names,
             Err(why) => return Due::Now(Err(why)),
         };
+        let numbers = numbers_in(&names);
         self.note_missing_ancestors(committed, &numbers).await;
+        self.checkpoints.forget_unpinned(&names, &numbers).await;
+        let numbers = without_pinned(numbers, &committed.pinned_before);
         if committed.objects.len() > FEW_FILES && missed(committed, &numbers) == 0 {
             return Due::AfterOutcome(numbers);
         }
@@ -163,10 +176,11 @@ impl Change {
     ) -> Result<PushedOut, SheafError> {
         let patience = timeouts::folder_expiry_patience(missed(description, &numbers));
         let patience = self.folder.stuck.allowing_for_slowness(patience.max(least_patience));
-        let inspected = self.inspect_older(description, numbers.clone(), patience).await?;
+        let keep = description.policy.keep;
+        let inspected = self.inspect_older(description, numbers.clone(), keep, patience).await?;
         let objects = |it: &&Inspected| it.asks.may_exceed(it.number, description, options);
         if let Some(older) = inspected.iter().find(objects) {
-            self.warn_none_expires(older, description.policy.keep);
+            self.warn_none_expires(older, keep);
             return Ok(PushedOut::default());
         }
         let expiring = pushed_out_by(description, &inspected);
@@ -177,13 +191,15 @@ impl Change {
             Condition::Whole(_) => {
                 Ok(PushedOut { numbers: expiring, by: Some(description.checkpoint.clone()) })
             }
-            Condition::Unknown => Ok(PushedOut::default()),
+            Condition::Unknown | Condition::Pinned => Ok(PushedOut::default()),
             // It neither counts nor replaces any. But an earlier commit may have left some behind.
             Condition::Incomplete => {
                 let mut extra = description.clone();
                 extra.policy.keep = extra.policy.keep.saturating_add(1);
                 extra.checkpoint.replaces = 0;
-                let inspected = Box::pin(self.inspect_older(&extra, numbers, patience)).await?;
+                extra.checkpoint.pin = None;
+                let inspected =
+                    Box::pin(self.inspect_older(&extra, numbers, keep, patience)).await?;
                 let numbers = pushed_out_by(&extra, &inspected);
                 let whole = inspected.iter().find(|it| matches!(it.condition, Condition::Whole(_)));
                 let Some(whole) = whole.filter(|_| !numbers.is_empty()) else {
@@ -225,10 +241,12 @@ impl Change {
     }
 
     /// Looks at the checkpoints before the one that has this `description`, the newest first, if any could expire.
+    /// Saves would have left at most `usual` of them.
     async fn inspect_older(
         &self,
         description: &Description,
         numbers: Vec<Checkpoint>,
+        usual: NonZero<u32>,
         patience: Duration,
     ) -> Result<Vec<Inspected>, SheafError> {
         let mut older = numbers.clone();
@@ -238,11 +256,10 @@ impl Change {
             return Ok(Vec::new());
         }
         let rotten = self.checkpoints.rotten().await?;
-        self.checkpoints.forget_rot(&rotten, &numbers).await;
+        self.checkpoints.forget_rot(&rotten, &numbers, &description.pinned_before).await;
         let inspect = async |(age, number): (usize, Checkpoint), is_surplus: bool| {
             if older.len() < keep && age >= MOST_INSPECTED {
-                let asks = Asks::ToKeep(description.policy.keep);
-                return Ok(Inspected { number, condition: Condition::Whole(number), asks });
+                return Ok(Inspected::unknown(number, Asks::ToKeep(description.policy.keep)));
             }
             let inspected = self.inspect(number, is_surplus, &rotten, patience).await;
             let inspected = inspected.inspect_err(|why| self.warn_cannot_expire(number, why));
@@ -251,17 +268,22 @@ impl Change {
                 return Ok(self.inspect_outline(number).await);
             }
             // What cannot be read neither expires, nor counts as one of those that are kept.
-            let unknown = Inspected { number, condition: Condition::Unknown, asks: Asks::Lost };
-            Ok(inspected.ok().flatten().unwrap_or(unknown))
+            Ok(inspected.ok().flatten().unwrap_or(Inspected::unknown(number, Asks::Lost)))
         };
         let mut newer = Vec::from_iter(older.iter().rev().copied().enumerate());
         let rest = newer.split_off(newer.len().min(keep - 1));
         let mut inspected = for_all(newer, |checkpoint| inspect(checkpoint, false)).await?;
-        let mut trial = Expiry::new(description.policy, &description.checkpoint);
+        let mut trial = Expiry::new(description.policy.keep.get(), &description.checkpoint);
         for older in &inspected {
             trial.expires(older.number, older.condition);
         }
         inspected.extend(for_all(rest, |it| inspect(it, trial.has_enough())).await?);
+        let standings = Vec::from_iter(inspected.iter().map(|older| older.standing));
+        for (older, pin) in inspected.iter_mut().zip(Standing::pins(&standings, usual)) {
+            if pin.is_some() {
+                older.condition = Condition::Pinned;
+            }
+        }
         Ok(inspected)
     }
 
@@ -278,11 +300,16 @@ impl Change {
             Err(Late) => return Ok(Some(self.inspect_outline(number).await)),
         };
         let Some(Found { description: Ok(description), .. }) = found else { return Ok(None) };
-        let condition = match is_surplus {
-            true => self.check_open(&description).await.map(|()| Condition::Incomplete)?,
-            false => self.condition_given(&description, rotten, patience).await?,
+        let standing = self.checkpoints.standing_of(&description).await?;
+        let condition = match standing {
+            Standing::Pinned(_) => Condition::Pinned,
+            _ if is_surplus => {
+                self.check_open(&description).await.map(|()| Condition::Incomplete)?
+            }
+            _ => self.condition_given(&description, rotten, patience).await?,
         };
-        Ok(Some(Inspected { number, condition, asks: Asks::ToKeep(description.policy.keep) }))
+        let asks = Asks::ToKeep(description.policy.keep);
+        Ok(Some(Inspected { number, condition, standing, asks }))
     }
 
     /// All that is known of a checkpoint that has not answered.
@@ -291,7 +318,7 @@ impl Change {
             Ok(Some(outline)) => Asks::ToKeep(outline.policy().keep),
             Ok(None) | Err(_) => Asks::Late,
         };
-        Inspected { number, condition: Condition::Unknown, asks }
+        Inspected::unknown(number, asks)
     }
 
     /// Fails if a directory of the checkpoint is closed to this user. One name in each shows that.

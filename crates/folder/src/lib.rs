@@ -9,6 +9,7 @@
 //! | a checkpoint is built, and committed by one rename | [`save`] |
 //! | what it inherits is checked | [`inherited`] |
 //! | old ones expire, and one that is in doubt does not count towards `keep` | [`expiry`], [`doubt`] |
+//! | some are pinned, and those that were copied in count as such | [`pins`], [`survey`] |
 //! | a save gets past a storage target that is stuck | [`stuck`], [`outlines`] |
 //! | one process at a time changes a file, although any may die or pause | [`change`], [`aside`] |
 //! | all ranks get one outcome | [`runs`], [`messages`], [`spare`], [`refusal`], [`unannounced`] |
@@ -55,6 +56,7 @@ mod objects;
 mod outlines;
 mod overdue;
 mod ownership;
+mod pins;
 mod read_back;
 mod reader;
 mod reads;
@@ -66,6 +68,7 @@ mod save;
 mod spare;
 mod storage;
 mod stuck;
+mod survey;
 mod sweep;
 #[cfg(test)]
 mod testing;
@@ -101,6 +104,7 @@ pub use self::job_files::{JobFile, JobFiles};
 pub use self::refusal::Refusal;
 pub use self::save::Save;
 pub use self::storage::open_storage;
+pub use self::survey::Survey;
 pub use self::vouching::Voucher;
 
 /// One process's access to a folder. Clones share their work in the background.

@@ -15,6 +15,7 @@ use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status};
 use super::change::Change;
 use super::objects::for_all;
 use super::ownership::unless_unreadable;
+use super::pins::without_pinned;
 use super::stuck::Late;
 use super::work::Work;
 use super::{Checkpoints, Folder};
@@ -140,14 +141,21 @@ impl Change {
         let Some(newest) = self.checkpoints.newest_in_time().await? else { return Ok(Vec::new()) };
         let mut newest = newest.description?;
         let own_keep = newest.policy.keep;
-        let remembered = newest.policy.after(self.checkpoints.policy(options).await?);
+        let survey = self.checkpoints.survey(options).await?;
+        let remembered = newest.policy.after(survey.policy);
         newest.policy = options.policy_for(&self.checkpoints.file, Some(remembered));
+        // One that was copied here has pushed nothing out, and pushes nothing out now.
+        if newest.place.is_some() && !self.checkpoints.is_at_home(&newest).await? {
+            return Ok(Vec::new());
+        }
+        let numbers = without_pinned(self.checkpoints.numbers().await?, &survey.pinned);
+        newest.pinned_before = survey.pinned;
         if newest.policy.format == Format::Flat {
-            unless_unreadable(self.clear_kept_of_doubt(newest.policy.keep.get() as usize).await)?;
+            let keep = newest.policy.keep.get() as usize;
+            unless_unreadable(self.clear_kept_of_doubt(&numbers, keep).await)?;
         }
         // This job may be saving another file, so its setting cannot stand in for a lost description's.
         let options = FolderOptions { keep: None, ..options };
-        let numbers = self.checkpoints.numbers().await?;
         let mut pushed_out =
             self.pushed_out(&newest, numbers, options, FOLDER_SLOWEST_LOOK).await?;
         let overdue = &mut pushed_out.numbers;

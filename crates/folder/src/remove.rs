@@ -11,8 +11,9 @@ use std::num::NonZero;
 use futures::future::OptionFuture;
 use sheaf_core::folder::{
     DESCRIPTION, Description, Format, Found, Ticket, keep_note, parse_keep_note,
+    parse_unpinned_note,
 };
-use sheaf_core::records::{File, KeptCheckpoint, changed_during_removal};
+use sheaf_core::records::{File, Identity, KeptCheckpoint, changed_during_removal};
 use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
 use sheaf_net::Step;
 
@@ -68,6 +69,15 @@ impl Folder {
         }
         self.refill_reserve().await;
         look.unless_changed(after, seen, removed).await
+    }
+
+    /// Removes the very checkpoint of `file` that a command has `seen`, unless it is the newest. This may be
+    /// repeated.
+    pub async fn remove_one(&self, file: &FileName, seen: Identity) -> Result<(), SheafError> {
+        let remove = async |change: Change| change.remove_one(seen).await;
+        let removed = self.with_room_to_remove(|| self.try_change_alone(file, &remove)).await;
+        self.refill_reserve().await;
+        removed
     }
 
     /// As [`Self::catch_up`], in the background. A job that leaves [waits](Self::finish_expiries) for it.
@@ -251,7 +261,9 @@ impl Change {
         }
         let names = self.folder.list(&self.checkpoints.dir).await?;
         // If these went last, a crash would leave them to a new file of the same name.
-        for note in names.iter().filter(|name| parse_keep_note(name).is_some()) {
+        let is_note =
+            |name: &&String| parse_keep_note(name).is_some() || parse_unpinned_note(name).is_some();
+        for note in names.iter().filter(is_note) {
             self.remove(&format!("{}/{note}", self.checkpoints.dir), note).await?;
         }
         // The oldest first, or a crash would make an older checkpoint the newest.
@@ -313,9 +325,14 @@ impl Change {
     }
 
     /// Makes the file remember `keep` durably, before the descriptions go that have raised it.
-    async fn note_keep(&self, keep: NonZero<u32>) -> Result<(), SheafError> {
+    pub(super) async fn note_keep(&self, keep: NonZero<u32>) -> Result<(), SheafError> {
+        self.leave_note(&keep_note(keep)).await
+    }
+
+    /// Makes an empty file of this `name` beside the checkpoints, durably.
+    pub(super) async fn leave_note(&self, name: &str) -> Result<(), SheafError> {
         let Self { folder, checkpoints, .. } = self;
-        let path = format!("{}/{}", checkpoints.dir, keep_note(keep));
+        let path = format!("{}/{name}", checkpoints.dir);
         let write = async || match folder.files.write_new(&path, Vec::new()).await {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
             written => written.map_err(folder.cannot("write", &path)),
@@ -425,17 +442,22 @@ impl Change {
         Err(turn_lost())
     }
 
+    pub(super) async fn remove_durably(&self, number: Checkpoint) -> Result<(), SheafError> {
+        self.remove_checkpoint(number).await?;
+        self.folder.sync_dir(&self.checkpoints.dir).await?;
+        let dir = self.checkpoints.dir_of(number);
+        if self.folder.exists(&dir).await? {
+            // After the end of the turn, a save may have used the number again.
+            self.check_turn().await?;
+            return Err(self.folder.undone(&dir));
+        }
+        Ok(())
+    }
+
     async fn remove_in_order(&self, numbers: Vec<Checkpoint>) -> Result<(), SheafError> {
         let names = self.folder.list(self.work()).await?;
         for &number in &numbers {
-            self.remove_checkpoint(number).await?;
-            self.folder.sync_dir(&self.checkpoints.dir).await?;
-            let dir = self.checkpoints.dir_of(number);
-            if self.folder.exists(&dir).await? {
-                // After the end of the turn, a save may have used the number again.
-                self.check_turn().await?;
-                return Err(self.folder.undone(&dir));
-            }
+            self.remove_durably(number).await?;
         }
         // The saves that have begun have lost their bases. A file's first save has none to lose, and
         // nothing shows yet whether its job is dead, so that is left to a sweep.

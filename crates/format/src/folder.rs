@@ -4,11 +4,11 @@ use prost::Message;
 use sheaf_core::Checkpoint;
 use sheaf_core::codec::{Malformed, checksum};
 use sheaf_core::draft::DraftOrigin;
-use sheaf_core::folder::Description;
-use sheaf_core::records::File;
+use sheaf_core::folder::{Description, DirIdentity, Place};
+use sheaf_core::records::{File, Numbers};
 
 use crate::blob::version_with;
-use crate::catalog::FileSchema;
+use crate::catalog::{FileSchema, VERSION_WITH_PINS, decode_series, encode_series};
 use crate::fields::{UNLIMITED, decode_list, encode_list};
 use crate::ids::ObjectSchema;
 use crate::{FormatError, Stored};
@@ -30,6 +30,43 @@ pub struct DescriptionSchema {
     lengths: Vec<u64>,
     #[prost(uint64, optional, tag = 5)]
     keep_lost_with: Option<u64>,
+    #[prost(message, optional, tag = 10)]
+    place: Option<PlaceSchema>,
+    /// A list of series of numbers, as in a file's record.
+    #[prost(bytes = "vec", tag = 11)]
+    pinned_before: Vec<u8>,
+}
+
+#[derive(Message)]
+struct PlaceSchema {
+    #[prost(fixed64, tag = 1)]
+    home_inode: u64,
+    #[prost(fixed64, tag = 2)]
+    home_born: u64,
+    #[prost(fixed64, tag = 3)]
+    dir_inode: u64,
+    #[prost(fixed64, tag = 4)]
+    dir_born: u64,
+}
+
+impl From<Place> for PlaceSchema {
+    fn from(Place { home, dir }: Place) -> Self {
+        Self {
+            home_inode: home.inode,
+            home_born: home.born,
+            dir_inode: dir.inode,
+            dir_born: dir.born,
+        }
+    }
+}
+
+impl From<PlaceSchema> for Place {
+    fn from(place: PlaceSchema) -> Self {
+        Self {
+            home: DirIdentity { inode: place.home_inode, born: place.home_born },
+            dir: DirIdentity { inode: place.dir_inode, born: place.dir_born },
+        }
+    }
 }
 
 #[derive(Message)]
@@ -43,10 +80,13 @@ struct OriginSchema {
 impl Stored for Description {
     const NAME: &str = "description of a checkpoint";
     const KIND: u8 = b'N';
-    const VERSION: u8 = 2;
+    const VERSION: u8 = VERSION_WITH_PINS;
     type Schema = DescriptionSchema;
 
     fn least_version(&self) -> u8 {
+        if self.checkpoint.pin.is_some() {
+            return VERSION_WITH_PINS;
+        }
         version_with([&self.checkpoint.root])
     }
 
@@ -62,7 +102,15 @@ impl Stored for Description {
         let origin =
             self.origin.map(|it| OriginSchema { nonce: it.nonce, revision: it.revision.0 });
         let keep_lost_with = self.keep_lost_with.map(|number| number.0);
-        DescriptionSchema { file: Some(file.to_schema()), objects, origin, lengths, keep_lost_with }
+        DescriptionSchema {
+            file: Some(file.to_schema()),
+            objects,
+            origin,
+            lengths,
+            keep_lost_with,
+            place: self.place.map(Into::into),
+            pinned_before: encode_series(&self.pinned_before.0),
+        }
     }
 
     fn from_schema(description: DescriptionSchema) -> Result<Self, Malformed> {
@@ -82,6 +130,8 @@ impl Stored for Description {
             objects: objects.into_iter().zip(description.lengths).collect(),
             origin: description.origin.map(origin),
             keep_lost_with: description.keep_lost_with.map(Checkpoint),
+            place: description.place.map(Into::into),
+            pinned_before: Numbers(decode_series(&description.pinned_before, UNLIMITED)?),
         })
     }
 }

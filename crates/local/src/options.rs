@@ -84,7 +84,9 @@ impl LocationOption {
             _ => Location::from_variables(&environment)?,
         };
         Ok(Some(match named {
-            Location::Cluster(path, keep) => Location::Cluster(std::path::absolute(path)?, keep),
+            Location::Cluster(path, keep, keep_every) => {
+                Location::Cluster(std::path::absolute(path)?, keep, keep_every)
+            }
             Location::Folder(dir, options, from) => {
                 let from = from.map(std::path::absolute).transpose()?;
                 from.as_deref().map(sheaf_fs::check_from).transpose()?;

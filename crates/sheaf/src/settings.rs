@@ -208,18 +208,22 @@ impl Settings {
 
     /// The settings by which files are found and stored, as they would be typed.
     pub(crate) fn for_files(&self) -> String {
-        let (keep, of_folder) = match &self.location {
-            Location::Cluster(_, keep) => (*keep, String::new()),
+        let (keep, keep_every, of_folder) = match &self.location {
+            Location::Cluster(_, keep, keep_every) => (*keep, *keep_every, String::new()),
             Location::Folder(_, options, from) => {
                 let from = from.iter().flat_map(std::path::absolute).next().unwrap_or_default();
                 let from = PathBuf::from_iter(from.components());
                 (
                     options.keep,
+                    options.keep_every,
                     format!(" SHEAF_FORMAT={} SHEAF_FROM={}", options.format, from.display()),
                 )
             }
         };
-        format!("SHEAF_KEEP={}{of_folder}", keep.map(|keep| keep.to_string()).unwrap_or_default())
+        let keep = keep.map(|keep| keep.to_string()).unwrap_or_default();
+        let keep_every =
+            keep_every.map(|every| format!(" SHEAF_KEEP_EVERY={every}")).unwrap_or_default();
+        format!("SHEAF_KEEP={keep}{keep_every}{of_folder}")
     }
 
     /// Any rank may come first and lead its node. So if they differ, chance would decide whether the

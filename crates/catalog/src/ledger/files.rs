@@ -63,12 +63,21 @@ impl Ledger {
         after: Option<Checkpoint>,
         seen: &File,
     ) -> Result<Result<(), SheafError>, CatalogError> {
+        self.edit_file(name, |file| file.remove(name, after, seen)).await
+    }
+
+    /// Changes a file's record by a `rule` that is safe to repeat, and gives the rule's result.
+    pub async fn edit_file(
+        &self,
+        name: &FileName,
+        rule: impl Fn(&mut File) -> Result<(), SheafError> + Sync,
+    ) -> Result<Result<(), SheafError>, CatalogError> {
         self.try_change(&[Key::file(name).into()], |transaction| {
             // Even if nothing changes now: an earlier try may have found no quorum, and a rollback
             // would then undo what this one reports.
             transaction.needs = Some(Copies::Durable);
             let mut file = transaction.get(&Key::file(name))?.unwrap_or_default();
-            let result = file.remove(name, after, seen);
+            let result = rule(&mut file);
             transaction.put_file(name, &file);
             Ok(result)
         })

@@ -282,6 +282,7 @@ fn first_checkpoint(attempt: AttemptId) -> KeptCheckpoint {
         arrays,
         replaces: 0,
         lineage: None,
+        pin: None,
     }
 }
 

@@ -15,6 +15,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use sheaf_catalog::Recollection;
 use sheaf_core::arrays::Contents;
+use sheaf_core::expiry::Pin;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::records::{File, KeptCheckpoint, Purpose, RunOutcomes};
 use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, Outcome, RunId, SheafError};
@@ -230,6 +231,23 @@ pub trait Backend: Drafts + Readers {
         name: &FileName,
         after: Option<Checkpoint>,
         seen: Option<&File>,
+    ) -> Result<(), SheafError>;
+
+    /// Gives checkpoint `number` of a file a `pin`, or none.
+    async fn set_pin(
+        &self,
+        context: &Context,
+        name: &FileName,
+        number: Checkpoint,
+        pin: Option<Pin>,
+    ) -> Result<(), SheafError>;
+
+    /// Removes checkpoint `number` of a file, which must not be the newest, and frees its space.
+    async fn remove_one(
+        &self,
+        context: &Context,
+        name: &FileName,
+        number: Checkpoint,
     ) -> Result<(), SheafError>;
 
     /// Reads all of every checkpoint of `file` against its checksums.

@@ -33,6 +33,7 @@ pub use recover::RecoveryReport;
 pub(crate) use redundancy::DegradedFile;
 use sheaf_catalog::Ledger;
 use sheaf_core::catalog_log::Policy;
+use sheaf_core::expiry::Pin;
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{
     AttemptId, Call, Checkpoint, Cluster, FileName, RunId, SheafError, Status, timeouts,
@@ -149,6 +150,21 @@ impl StoreClient {
         number: Checkpoint,
     ) -> Result<(), SheafError> {
         self.context.backend.remove(&self.context, name, Some(number), Some(seen)).await
+    }
+
+    /// Removes checkpoint `number` of a file, which must not be the newest. It then counts as expired.
+    pub async fn remove_one(&self, name: &FileName, number: Checkpoint) -> Result<(), SheafError> {
+        self.context.backend.remove_one(&self.context, name, number).await
+    }
+
+    /// Gives checkpoint `number` of a file a `pin`. Without one, it expires like any other.
+    pub async fn set_pin(
+        &self,
+        name: &FileName,
+        number: Checkpoint,
+        pin: Option<Pin>,
+    ) -> Result<(), SheafError> {
+        self.context.backend.set_pin(&self.context, name, number, pin).await
     }
 
     /// Deletes every object that nothing needs any more.

@@ -1,17 +1,15 @@
-//! What the directories of a file say about its checkpoints, and which of them may be deleted.
+//! What the directories of a file say about its checkpoints.
 //!
 //! - A directory that is there is a checkpoint, however damaged. So damage to the newest is an
 //!   error, and never makes an older one the newest.
 //! - Each description stands alone. No checkpoint needs another's directory, or any other record.
-//! - A checkpoint expires only under enough newer ones that are whole, or under a whole one that
-//!   [replaces](KeptCheckpoint::replaces) it.
 
 use std::collections::BTreeMap;
 use std::num::NonZero;
 
-use super::{FilePolicy, FolderOptions, Outline};
+use super::{FilePolicy, FolderOptions, Outline, Place};
 use crate::draft::DraftOrigin;
-use crate::records::{ExpiredSeries, File, KeptCheckpoint};
+use crate::records::{ExpiredSeries, File, KeptCheckpoint, Numbers};
 use crate::{AttemptId, Checkpoint, FileName, ObjectId, SheafError, Status};
 
 /// A checkpoint of so many files is looked at in the time that a commit's own syncs take. Under a larger one,
@@ -34,6 +32,10 @@ pub struct Description {
     /// An earlier checkpoint that may have raised `keep`, and had lost its description before any
     /// other could learn that. Nothing expires while its directory is there without one.
     pub keep_lost_with: Option<Checkpoint>,
+    /// Where it was committed, or has since been unpinned. Earlier versions did not say.
+    pub place: Option<Place>,
+    /// The older checkpoints that its save found pinned. Later saves need not look at each of them.
+    pub pinned_before: Numbers,
 }
 
 /// One directory of a file.
@@ -122,18 +124,6 @@ pub fn record_of(directories: Vec<Found>) -> File {
     file
 }
 
-/// How much of a checkpoint's directory is left.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Condition {
-    /// Its description, and every file that this names, at full length. It stands for all the
-    /// numbers from its [first](KeptCheckpoint::first_number) on.
-    Whole(Checkpoint),
-    /// Its description, but a file is missing, cut short, or otherwise in doubt.
-    Incomplete,
-    /// Not even its description. It may be somebody else's directory, or a later version's.
-    Unknown,
-}
-
 /// What is known of how many checkpoints an older one asks its file to keep.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Asks {
@@ -166,39 +156,6 @@ impl Asks {
     }
 }
 
-/// Decides which checkpoints expire after a commit. It is told of each in turn, the newest first.
-#[derive(Debug)]
-pub struct Expiry {
-    /// How many more are to be kept that are whole.
-    wanted: u32,
-    /// The numbers from this one on have been replaced by a checkpoint that is whole.
-    replaced_from: Checkpoint,
-}
-
-impl Expiry {
-    /// The rule for a file that has this `policy`. It holds only if the checkpoint just `committed` is whole.
-    pub fn new(policy: FilePolicy, committed: &KeptCheckpoint) -> Self {
-        Self { wanted: policy.keep.get() - 1, replaced_from: committed.first_number() }
-    }
-
-    /// Whether enough are kept, so that all older ones expire unless they are [`Condition::Unknown`].
-    pub fn has_enough(&self) -> bool {
-        self.wanted == 0
-    }
-
-    /// Whether the next older checkpoint, which has this `number`, expires.
-    pub fn expires(&mut self, number: Checkpoint, condition: Condition) -> bool {
-        if self.has_enough() || number >= self.replaced_from {
-            return condition != Condition::Unknown;
-        }
-        if let Condition::Whole(first) = condition {
-            self.wanted -= 1;
-            self.replaced_from = first;
-        }
-        false
-    }
-}
-
 impl Description {
     /// Whether it knows of a checkpoint with this `number` among those that came before it.
     pub fn follows(&self, Checkpoint(number): Checkpoint) -> bool {
@@ -218,7 +175,6 @@ impl Description {
 
 #[cfg(test)]
 mod tests {
-    use super::Condition::*;
     use super::*;
     use crate::folder::Format;
     use crate::records::Purpose;
@@ -235,6 +191,8 @@ mod tests {
             objects: BTreeMap::new(),
             origin: None,
             keep_lost_with: None,
+            place: None,
+            pinned_before: Default::default(),
         };
         Found::new(Checkpoint(number), Ok(description))
     }
@@ -245,18 +203,6 @@ mod tests {
 
     fn status(number: u64, newest: &Found) -> Status {
         error_for_absent(&FileName::new("f").unwrap(), Checkpoint(number), Some(newest)).status
-    }
-
-    /// Which of the checkpoints 9, 8, 7 and so on expire under checkpoint 10, which `replaces` some.
-    fn expiring(keep: u32, replaces: u64, older: &[Condition]) -> Vec<bool> {
-        let committed = KeptCheckpoint { replaces, ..crate::testing::checkpoint(10, &[]) };
-        let mut expiry = Expiry::new(policy(keep), &committed);
-        let numbered = older.iter().zip((1..10).rev().map(Checkpoint));
-        numbered.map(|(condition, number)| expiry.expires(number, *condition)).collect()
-    }
-
-    fn from(first: u64) -> Condition {
-        Whole(Checkpoint(first))
     }
 
     #[test]
@@ -293,13 +239,6 @@ mod tests {
     }
 
     #[test]
-    fn a_damaged_checkpoint_does_not_count_as_one_of_those_that_are_kept() {
-        assert_eq!(expiring(2, 0, &[from(9), from(8)]), [false, true]);
-        let older = [Incomplete, Unknown, from(7), from(6)];
-        assert_eq!(expiring(2, 0, &older), [false, false, false, true]);
-    }
-
-    #[test]
     fn nothing_stands_in_for_a_late_description_but_its_answer() {
         let newest = whole(20, Some(&whole(10, None))).description.unwrap();
         let options = FolderOptions { keep: NonZero::new(2), ..FolderOptions::default() };
@@ -315,17 +254,5 @@ mod tests {
         let may_exceed =
             |asks: Asks| asks.may_exceed(Checkpoint(10), &newest, FolderOptions::default());
         assert!(may_exceed(Asks::Lost) && !may_exceed(Asks::ToKeep(policy(2).keep)));
-    }
-
-    #[test]
-    fn the_closes_of_one_draft_count_once() {
-        assert_eq!(expiring(2, 1, &[from(9), from(8), from(7)]), [true, false, true]);
-        // A job has died between the commit of 9 and the removal of 8.
-        assert_eq!(expiring(3, 0, &[from(8), from(8), from(7)]), [false, true, false]);
-    }
-
-    #[test]
-    fn a_directory_without_a_description_never_expires() {
-        assert_eq!(expiring(1, 0, &[Unknown, Incomplete, from(7)]), [false, true, true]);
     }
 }

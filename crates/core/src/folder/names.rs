@@ -4,10 +4,11 @@
 //!
 //! | path | contents |
 //! | --- | --- |
-//! | `FILE.sheaf/N/description` | what checkpoint N is, and which files it needs |
+//! | `FILE.sheaf/N/description` | what checkpoint N is, which files it needs, and its pin |
 //! | `FILE.sheaf/N/OBJECT` | a segment, a manifest or a flat image. An inherited one is a hard link |
 //! | `FILE.sheaf/N/damaged@ATTEMPT` | a note that somebody has met rot in this checkpoint |
 //! | `FILE.sheaf/sheaf-keep-N` | an empty file: what going back has removed had raised `keep` to N |
+//! | `FILE.sheaf/sheaf-unpinned-N` | a note that N has been unpinned, whatever later descriptions say |
 //! | `FILE` | the newest checkpoint of a flat file: a hard link to its image |
 //! | `FILE.sheaf.json` | where its named arrays are, if it has had any |
 //!
@@ -73,6 +74,7 @@ pub const ARRAYS_SUFFIX: &str = ".sheaf.json";
 pub const DESCRIPTION: &str = "description";
 /// What the name of a [`rot_note`] starts with.
 pub const ROT_NOTE: &str = "damaged@";
+const UNPINNED_NOTE: &str = "sheaf-unpinned-";
 
 /// The objects of so many epochs share a directory. A kernel makes the names of one directory one
 /// at a time, so thousands of files can only be linked quickly if they are in many.
@@ -167,8 +169,7 @@ pub fn parse_run(name: &str) -> Option<RunId> {
 
 /// The checkpoint whose directory has this name. `007` and `+7` are somebody else's.
 pub fn parse_checkpoint(name: &str) -> Option<Checkpoint> {
-    let number: u64 = name.parse().ok()?;
-    (number > 0 && number.to_string() == name).then_some(Checkpoint(number))
+    name.parse().ok().filter(|_| !name.starts_with(['0', '+'])).map(Checkpoint)
 }
 
 /// The name of the note, beside a file's checkpoints, that it keeps at least so many.
@@ -181,6 +182,16 @@ pub fn keep_note(keep: NonZero<u32>) -> String {
 pub fn parse_keep_note(name: &str) -> Option<NonZero<u32>> {
     let keep = name.rsplit_once('-')?.1.parse().ok()?;
     (keep_note(keep) == name).then_some(keep)
+}
+
+/// The name of the note, beside a file's checkpoints, that the one of this `number` has been unpinned.
+pub fn unpinned_note(number: Checkpoint) -> String {
+    format!("{UNPINNED_NOTE}{number}")
+}
+
+/// The number in an [`unpinned_note`], if `name` is one.
+pub fn parse_unpinned_note(name: &str) -> Option<Checkpoint> {
+    parse_checkpoint(name.strip_prefix(UNPINNED_NOTE)?)
 }
 
 /// The subdirectory of a checkpoint that holds `object`, unless it is in the directory itself.

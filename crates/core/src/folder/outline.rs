@@ -120,6 +120,8 @@ mod tests {
             objects: BTreeMap::new(),
             origin: None,
             keep_lost_with: None,
+            place: None,
+            pinned_before: Default::default(),
         }
     }
 

@@ -90,6 +90,9 @@ pub fn folder_expiry_patience(missed: usize) -> Duration {
     FOLDER_LATE_CALL * (1 << missed.min(4))
 }
 
+/// How long a save that has found no room waits to learn which checkpoints are pinned, for its message.
+pub const LOOK_FOR_PINS: Duration = Duration::from_secs(1);
+
 /// No look at old files is waited for longer than this. One that has taken longer was stuck, and not slow.
 pub const FOLDER_SLOWEST_LOOK: Duration = Duration::from_secs(16);
 

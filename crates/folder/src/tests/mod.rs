@@ -85,10 +85,13 @@ impl TempFolder {
             arrays: Default::default(),
             replaces: 0,
             lineage: None,
+            pin: None,
         };
         let description = Description {
             origin: None,
             keep_lost_with: None,
+            place: Some(save.place().await.unwrap()),
+            pinned_before: Default::default(),
             checkpoint,
             policy: FilePolicy { format, keep: NonZero::new(2).unwrap() },
             earlier: base.as_ref().map(Found::numbers_so_far).unwrap_or_default(),

@@ -3,6 +3,7 @@
 use prost::Message;
 use sheaf_core::codec::Malformed;
 use sheaf_core::draft::{DraftBase, DraftMember, DraftRecord, Lineage, MAX_MEMBERS, Stage};
+use sheaf_core::expiry::Pin;
 use sheaf_core::folder::{FilePolicy, Format};
 use sheaf_core::records::{
     ExpiredSeries, File, KeptCheckpoint, MAX_KEPT, MAX_SERIES, RecordedArrays,
@@ -191,21 +192,62 @@ struct SeriesSchema {
     step: u64,
 }
 
+/// A list of [`SeriesSchema`].
+pub fn encode_series(series: &[ExpiredSeries]) -> Vec<u8> {
+    encode_list(series.iter().map(|&ExpiredSeries { first, last, step }| SeriesSchema {
+        first,
+        last,
+        step,
+    }))
+}
+
+pub fn decode_series(list: &[u8], limit: usize) -> Result<Vec<ExpiredSeries>, Malformed> {
+    decode_list(list, limit, |SeriesSchema { first, last, step }| {
+        Ok(ExpiredSeries { first, last, step })
+    })
+}
+
+/// An earlier program must refuse a record with a pin, since it would let that checkpoint expire.
+pub const VERSION_WITH_PINS: u8 = 3;
+
+const NO_PIN: u32 = 0;
+const PINNED_BY_HAND: u32 = 1;
+const PINNED_BY_KEEP_EVERY: u32 = 2;
+
+fn encode_pin(pin: Option<Pin>) -> u32 {
+    match pin {
+        None | Some(Pin::Copied | Pin::MayBeCopied) => NO_PIN,
+        Some(Pin::ByHand) => PINNED_BY_HAND,
+        Some(Pin::KeepEvery) => PINNED_BY_KEEP_EVERY,
+    }
+}
+
+fn decode_pin(code: u32) -> Result<Option<Pin>, Malformed> {
+    match code {
+        NO_PIN => Ok(None),
+        PINNED_BY_HAND => Ok(Some(Pin::ByHand)),
+        PINNED_BY_KEEP_EVERY => Ok(Some(Pin::KeepEvery)),
+        _ => Err(Malformed("pin")),
+    }
+}
+
 impl Stored for File {
     const NAME: &str = "file record";
     const KIND: u8 = b'F';
-    const VERSION: u8 = 2;
+    const VERSION: u8 = VERSION_WITH_PINS;
     type Schema = FileSchema;
 
     fn least_version(&self) -> u8 {
+        if self.shows_pins() {
+            return VERSION_WITH_PINS;
+        }
         version_with(self.checkpoints.iter().map(|kept| &kept.root))
     }
 
     fn to_schema(&self) -> FileSchema {
-        let series = |&ExpiredSeries { first, last, step }| SeriesSchema { first, last, step };
         FileSchema {
             kept: encode_checkpoints(&self.checkpoints),
-            expired: encode_list(self.expired.iter().map(series)),
+            expired: encode_series(&self.expired),
             policy: self.policy.map(Into::into),
             draft: self.draft.as_ref().map(Into::into),
             least_keep: self.least_keep,
@@ -213,10 +255,9 @@ impl Stored for File {
     }
 
     fn from_schema(file: FileSchema) -> Result<Self, Malformed> {
-        let series = |SeriesSchema { first, last, step }| Ok(ExpiredSeries { first, last, step });
         checked(Self {
             checkpoints: decode_checkpoints(&file.kept)?,
-            expired: decode_list(&file.expired, MAX_SERIES, series)?,
+            expired: decode_series(&file.expired, MAX_SERIES)?,
             policy: optional(file.policy, "policy")?,
             least_keep: file.least_keep,
             draft: optional(file.draft, "draft")?,
@@ -252,6 +293,9 @@ struct CheckpointSchema {
     replaces: u64,
     #[prost(message, optional, tag = 11)]
     lineage: Option<LineageSchema>,
+    /// One of the constants for pins.
+    #[prost(uint32, tag = 30)]
+    pin: u32,
 }
 
 /// A list of [`CheckpointSchema`].
@@ -268,6 +312,7 @@ pub fn encode_checkpoints(checkpoints: &[KeptCheckpoint]) -> Vec<u8> {
         metadata: encode_metadata(kept.arrays.0.metadata()),
         replaces: kept.replaces,
         lineage: kept.lineage.map(Into::into),
+        pin: encode_pin(kept.pin),
     }))
 }
 
@@ -284,6 +329,7 @@ pub fn decode_checkpoints(list: &[u8]) -> Result<Vec<KeptCheckpoint>, Malformed>
             arrays: RecordedArrays(decode_arrays(&checkpoint.arrays, checkpoint.metadata)?),
             replaces: checkpoint.replaces,
             lineage: optional(checkpoint.lineage, "lineage")?,
+            pin: decode_pin(checkpoint.pin)?,
         })
     })
 }

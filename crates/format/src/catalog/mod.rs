@@ -9,7 +9,7 @@ use sheaf_core::codec::Malformed;
 use sheaf_core::records::{MaintenanceOwner, Rendezvous, Run, RunOutcomes};
 use sheaf_core::{Call, RunId};
 
-pub(crate) use self::file::FileSchema;
+pub(crate) use self::file::{FileSchema, VERSION_WITH_PINS, decode_series, encode_series};
 use crate::Stored;
 use crate::fields::optional;
 use crate::ids::server_id;

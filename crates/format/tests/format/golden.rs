@@ -8,8 +8,9 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use sheaf_core::catalog_log::{Changes, Head, History, LogEntry, LogPosition, Policy};
-use sheaf_core::folder::Format;
-use sheaf_core::records::{MaintenanceOwner, Purpose, Rendezvous};
+use sheaf_core::expiry::Pin;
+use sheaf_core::folder::{DirIdentity, Format, Place};
+use sheaf_core::records::{MaintenanceOwner, Numbers, Purpose, Rendezvous};
 use sheaf_core::roster::Roster;
 use sheaf_core::{Boot, Checkpoint, Report, RunId, ServerId, Status};
 use sheaf_format::folder::{from_file, to_file};
@@ -88,6 +89,28 @@ impl Golden {
             let mut description = samples::description();
             description.checkpoint = kept;
             self.check_second_version(&format!("description-{name}"), description);
+        }
+    }
+
+    /// Only a pin, or what it has left of the order of the numbers, keeps earlier readers out.
+    fn check_pins(&mut self) {
+        let dir = |inode| DirIdentity { inode, born: 1_800_000_000_123_456_789 };
+        let mut description = samples::description();
+        description.place = Some(Place { home: dir(7), dir: dir(u64::MAX) });
+        description.pinned_before = Numbers::of([3, 6, 9, 10].map(Checkpoint));
+        assert_eq!(description.encode()[2], 1);
+        self.check("description-placed", description.clone());
+        description.checkpoint.pin = Some(Pin::ByHand);
+        assert_eq!(description.encode()[2], 3);
+        self.check("description-pinned", description);
+
+        let mut pinned = samples::file();
+        pinned.checkpoints[0].pin = Some(Pin::KeepEvery);
+        let mut unpinned = samples::file();
+        unpinned.checkpoints[0].number = Checkpoint(unpinned.expired[0].first);
+        for (name, file) in [("file-pinned", pinned), ("file-unpinned", unpinned)] {
+            assert_eq!(file.encode()[2], 3, "{name}");
+            self.check(name, file);
         }
     }
 
@@ -277,6 +300,7 @@ fn every_golden_file_is_read_and_written_as_it_always_was() {
     golden.check_attempts();
     golden.check_folder();
     golden.check_lists_and_blocks();
+    golden.check_pins();
     golden.check_server_files();
 
     let files = fs::read_dir(folder("0.3")).unwrap();

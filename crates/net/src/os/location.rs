@@ -14,8 +14,8 @@ use super::variables::{self, Lookup, environment};
 /// What `SHEAF_CLUSTER` or `SHEAF_STORE` names. A path converts to a cluster file.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Location {
-    /// A cluster file, and the number of checkpoints that `SHEAF_KEEP` asks for.
-    Cluster(PathBuf, Option<NonZero<u32>>),
+    /// A cluster file, and what `SHEAF_KEEP` and `SHEAF_KEEP_EVERY` ask for.
+    Cluster(PathBuf, Option<NonZero<u32>>, Option<NonZero<u64>>),
     /// A folder that all the job's nodes see, and how to save new files to it. Last comes the
     /// folder that `SHEAF_FROM` names, from which a file is read that has no checkpoint in the first.
     Folder(PathBuf, FolderOptions, Option<PathBuf>),
@@ -23,7 +23,7 @@ pub enum Location {
 
 impl<P: AsRef<Path>> From<P> for Location {
     fn from(cluster_file: P) -> Self {
-        Self::Cluster(cluster_file.as_ref().to_owned(), None)
+        Self::Cluster(cluster_file.as_ref().to_owned(), None, None)
     }
 }
 
@@ -70,23 +70,29 @@ impl Location {
                 "SHEAF_FROM needs a folder to save to, not servers: unset it, or use SHEAF_STORE";
             return Err(Status::Invalid.because(why));
         }
-        Ok(Self::Cluster(cluster_file(&path), variables::parsed(variable, "SHEAF_KEEP")?))
+        let keep = variables::parsed(variable, "SHEAF_KEEP")?;
+        let keep_every = variables::parsed(variable, "SHEAF_KEEP_EVERY")?;
+        Ok(Self::Cluster(cluster_file(&path), keep, keep_every))
     }
 
     /// The folder at `path`, with the options that the variables give.
     pub fn folder(path: PathBuf, variable: Lookup) -> Result<Self, SheafError> {
         let format = variables::word(variable, "SHEAF_FORMAT")?.unwrap_or_default();
         let keep = variables::parsed(variable, "SHEAF_KEEP")?;
+        let keep_every = variables::parsed(variable, "SHEAF_KEEP_EVERY")?;
         let from = variables::path(variable, "SHEAF_FROM")?;
         let trusts_network = variables::trusts_network(variable)?;
-        let options = FolderOptions { format, keep, trusts_network, ..Default::default() };
+        let options =
+            FolderOptions { format, keep, keep_every, trusts_network, ..Default::default() };
         Ok(Self::Folder(path, options, from))
     }
 
     /// The same location, if its relative paths start at `dir`.
     pub fn starting_at(self, dir: &Path) -> Self {
         match self {
-            Self::Cluster(file, keep) => Self::Cluster(dir.join(file), keep),
+            Self::Cluster(file, keep, keep_every) => {
+                Self::Cluster(dir.join(file), keep, keep_every)
+            }
             Self::Folder(store, options, from) => {
                 Self::Folder(dir.join(store), options, from.map(|from| dir.join(from)))
             }
@@ -103,21 +109,24 @@ impl Location {
 
     /// The variables that name it to another process. One that must not be set is empty.
     pub fn to_variables(&self) -> Vec<(&'static str, OsString)> {
-        let show =
-            |keep: &Option<NonZero<u32>>| keep.map(|keep| keep.to_string()).unwrap_or_default();
+        fn show(number: &Option<impl ToString>) -> String {
+            number.as_ref().map(ToString::to_string).unwrap_or_default()
+        }
         match self {
-            Self::Cluster(path, keep) => vec![
+            Self::Cluster(path, keep, keep_every) => vec![
                 ("SHEAF_CLUSTER", path.into()),
                 ("SHEAF_STORE", "".into()),
                 ("SHEAF_FROM", "".into()),
                 ("SHEAF_KEEP", show(keep).into()),
+                ("SHEAF_KEEP_EVERY", show(keep_every).into()),
             ],
-            Self::Folder(path, FolderOptions { format, keep, .. }, from) => vec![
+            Self::Folder(path, FolderOptions { format, keep, keep_every, .. }, from) => vec![
                 ("SHEAF_CLUSTER", "".into()),
                 ("SHEAF_STORE", path.into()),
                 ("SHEAF_FROM", from.clone().unwrap_or_default().into()),
                 ("SHEAF_FORMAT", format.to_string().into()),
                 ("SHEAF_KEEP", show(keep).into()),
+                ("SHEAF_KEEP_EVERY", show(keep_every).into()),
             ],
         }
     }

@@ -32,9 +32,11 @@ impl Site {
     /// Loads a cluster file. A folder is not touched, since that is left to each node's leader.
     pub fn for_rank(location: &Location) -> Result<Self, SheafError> {
         match location {
-            Location::Cluster(path, keep) => {
+            Location::Cluster(path, keep, keep_every) => {
                 let mut site = Self::load(path)?;
-                Arc::make_mut(&mut site.cluster).asked_keep = *keep;
+                let cluster = Arc::make_mut(&mut site.cluster);
+                cluster.asked_keep = *keep;
+                cluster.keep_every = *keep_every;
                 Ok(site)
             }
             Location::Folder(path, options, from) => {
@@ -55,7 +57,11 @@ impl Site {
     pub fn location(&self) -> Location {
         match self.cluster.folder {
             Some(options) => Location::Folder(self.path.clone(), options, self.from.clone()),
-            None => Location::Cluster(self.path.clone(), self.cluster.asked_keep),
+            None => Location::Cluster(
+                self.path.clone(),
+                self.cluster.asked_keep,
+                self.cluster.keep_every,
+            ),
         }
     }
 

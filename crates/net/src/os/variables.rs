@@ -19,6 +19,7 @@ const SETTINGS: &[&str] = &[
     "SHEAF_CLUSTER",
     "SHEAF_FORMAT",
     "SHEAF_KEEP",
+    "SHEAF_KEEP_EVERY",
     "SHEAF_FROM",
     "SHEAF_COMPRESS",
     "SHEAF_FILES",

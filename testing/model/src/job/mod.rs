@@ -104,6 +104,7 @@ pub fn checkpoint_of(attempt: AttemptId, number: Checkpoint, root: Root) -> Kept
         arrays: Default::default(),
         replaces: 0,
         lineage: None,
+        pin: None,
     }
 }
 

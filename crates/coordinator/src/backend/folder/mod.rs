@@ -20,10 +20,11 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use sheaf_catalog::Recollection;
 use sheaf_core::draft::{DraftOrigin, Lineage};
+use sheaf_core::expiry::Pin;
 use sheaf_core::folder::Found;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::message::job::RollCall;
-use sheaf_core::records::{File, KeptCheckpoint, Purpose, RunOutcomes};
+use sheaf_core::records::{File, Identity, KeptCheckpoint, Numbers, Purpose, RunOutcomes};
 use sheaf_core::{
     AttemptId, Call, Checkpoint, Epoch, FileName, ObjectId, Outcome, RunId, SheafError, Status,
     timeouts,
@@ -89,6 +90,8 @@ struct OpenSave {
     lineage: Option<Lineage>,
     /// Whether some of it could not be [read back](read_back) in time.
     is_unread: bool,
+    /// The checkpoints that were found pinned when it was opened.
+    pinned: Numbers,
 }
 
 impl InFolder {
@@ -127,6 +130,18 @@ impl InFolder {
             self.state.lock().unfinished_eviction = Some((attempt, until));
         }
         evicted.map(|()| true)
+    }
+
+    /// The identity of checkpoint `number` of `file`, in the store itself and not in `SHEAF_FROM`.
+    async fn identity_of(
+        &self,
+        context: &Context,
+        file: &FileName,
+        number: Checkpoint,
+    ) -> Result<Identity, SheafError> {
+        retrying(context, || self.folder.check()).await?;
+        let checkpoints = self.folder.checkpoints(file)?;
+        Ok(retrying(context, || checkpoints.find(Some(number))).await?.identity())
     }
 
     /// Frees the space of the save that `id` was, if it has not been committed.
@@ -511,6 +526,27 @@ impl Backend for InFolder {
         }
         self.folder.sweep().await.ok();
         removed
+    }
+
+    async fn set_pin(
+        &self,
+        context: &Context,
+        name: &FileName,
+        number: Checkpoint,
+        pin: Option<Pin>,
+    ) -> Result<(), SheafError> {
+        let seen = self.identity_of(context, name, number).await?;
+        retrying(context, || self.folder.set_pin(name, seen, pin)).await
+    }
+
+    async fn remove_one(
+        &self,
+        context: &Context,
+        name: &FileName,
+        number: Checkpoint,
+    ) -> Result<(), SheafError> {
+        let seen = self.identity_of(context, name, number).await?;
+        retrying(context, || self.folder.remove_one(name, seen)).await
     }
 
     async fn verify(

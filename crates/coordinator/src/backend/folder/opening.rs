@@ -4,7 +4,7 @@ use futures::future::try_join;
 use sheaf_core::folder::{Format, Found};
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status, timeouts};
-use sheaf_folder::{Checkpoints, warn_of_unnoted_rot};
+use sheaf_folder::{Checkpoints, Survey, warn_of_unnoted_rot};
 use sheaf_fs::within_from;
 
 use super::{InFolder, OpenSave, retrying};
@@ -121,8 +121,8 @@ impl InFolder {
             true => own.newest().await,
             false => own.newest_to_follow().await,
         };
-        let look = || try_join(newest(), own.policy(options));
-        let (base, others) = attempt.retrying(look).await?;
+        let look = || try_join(newest(), own.survey(options));
+        let (base, Survey { policy: others, pinned }) = attempt.retrying(look).await?;
         let (followed, remembered) = match &base {
             // The other look may have come before its commit.
             Some(newest) => (base.clone(), newest.policy().map(|it| it.after(others)).or(others)),
@@ -143,7 +143,7 @@ impl InFolder {
         }
         attempt.file_policy = Some(policy);
         let source = parent.as_ref().map(|parent| parent.root.dir.clone()).unwrap_or_default();
-        let open = OpenSave { base, damaged_parent, source, ..OpenSave::default() };
+        let open = OpenSave { base, damaged_parent, source, pinned, ..OpenSave::default() };
         self.state.lock().saves.insert(id, open);
         Ok(parent)
     }

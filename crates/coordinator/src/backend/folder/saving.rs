@@ -225,14 +225,24 @@ impl InFolder {
     ) -> Result<Outcome, SheafError> {
         let (open, mut save) = self.begun(attempt.id)?;
         let reads_back = open.leaves_only_one(attempt);
-        let OpenSave { base, objects, origin, replaces, is_unread, .. } = open;
-        let checkpoint = KeptCheckpoint { replaces, ..checkpoint };
+        let OpenSave { base, objects, origin, replaces, is_unread, pinned, .. } = open;
+        let pin = attempt.pin_at_save(checkpoint.number);
+        let checkpoint = KeptCheckpoint { replaces, pin, ..checkpoint };
         let policy = attempt.file_policy.ok_or_else(out_of_turn)?;
         let earlier = base.as_ref().map(Found::numbers_so_far).unwrap_or_default();
         let says_keep = attempt.context.cluster.folder.is_some_and(|it| it.keep.is_some());
         let keep_lost_with = base.filter(|_| !says_keep).and_then(|base| base.keep_lost_with());
-        let description =
-            Description { checkpoint, policy, earlier, objects, origin, keep_lost_with };
+        let place = Some(attempt.retrying(|| unless_overtaken(Some(&save), save.place())).await?);
+        let description = Description {
+            checkpoint,
+            policy,
+            earlier,
+            objects,
+            origin,
+            keep_lost_with,
+            place,
+            pinned_before: pinned,
+        };
         // Each further round needs another process to have waited for the turn, and not to have committed.
         loop {
             let describe = || unless_overtaken(Some(&save), save.describe(&description));

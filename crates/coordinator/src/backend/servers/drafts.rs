@@ -54,8 +54,14 @@ async fn commit_revision(
         let number = next_number(base.number, file)?;
         let report = Report { checkpoint: number, ..owner.report.clone() };
         let replaces = replaced_by_close(context, base);
-        let new =
-            KeptCheckpoint { number, replaces, report: Box::new(report.clone()), ..new.clone() };
+        let pin = owner.pin_at_save(number);
+        let new = KeptCheckpoint {
+            number,
+            replaces,
+            pin,
+            report: Box::new(report.clone()),
+            ..new.clone()
+        };
         record.commit(file, base.attempt, new, keep, File::stored_size).map(|()| report)
     };
     let ledger = context.ledger.counting_on(&owner.confirmers);

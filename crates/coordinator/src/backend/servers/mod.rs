@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use sheaf_catalog::{CatalogError, Recollection};
+use sheaf_core::expiry::Pin;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::records::{File, KeptCheckpoint, Purpose, RunOutcomes};
 use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, Outcome, RunId, SheafError, Status};
@@ -22,6 +23,18 @@ use crate::{Context, StoreClient, VerifyReport};
 
 /// All its state is in the [`Context`].
 pub struct OnServers;
+
+/// Changes the record of the file `name` by a `rule` that is safe to repeat.
+async fn edit(
+    context: &Context,
+    name: &FileName,
+    rule: impl Fn(&mut File) -> Result<(), SheafError> + Sync,
+) -> Result<(), SheafError> {
+    let in_doubt = |SheafError { status, message }| {
+        status.because(format!("{message}. {name} may have changed all the same: see `sheaf ls`"))
+    };
+    context.retry_catalog(|| context.ledger.edit_file(name, &rule)).await.map_err(in_doubt)?
+}
 
 #[async_trait]
 impl Backend for OnServers {
@@ -136,6 +149,7 @@ impl Backend for OnServers {
         base: Option<AttemptId>,
         new: KeptCheckpoint,
     ) -> Outcome {
+        let new = KeptCheckpoint { pin: attempt.pin_at_save(new.number), ..new };
         let add = |record: &mut File, keep| {
             let keep = record.settle_keep(attempt.context.cluster.asked_keep, keep);
             record.commit(file, base, new.clone(), keep, File::stored_size)
@@ -269,6 +283,7 @@ impl Backend for OnServers {
         if let Some(number) = after
             && file.checkpoints.iter().any(|kept| kept.number > number)
         {
+            file.check_no_pin_after(name, number)?;
             StoreClient::within(context.clone()).require_readable(name, number).await?;
         }
         let change = || context.ledger.remove(name, after, &file);
@@ -282,6 +297,29 @@ impl Backend for OnServers {
         context.retry_catalog(change).await.map_err(in_doubt)??;
         // This spares whatever the checkpoints that are still kept name.
         context.reclaim_removed(&file).await
+    }
+
+    async fn set_pin(
+        &self,
+        context: &Context,
+        name: &FileName,
+        number: Checkpoint,
+        pin: Option<Pin>,
+    ) -> Result<(), SheafError> {
+        let seen = self.file(context, name).await?.identity_of(name, number)?;
+        edit(context, name, |file| file.set_pin(name, seen, pin)).await
+    }
+
+    async fn remove_one(
+        &self,
+        context: &Context,
+        name: &FileName,
+        number: Checkpoint,
+    ) -> Result<(), SheafError> {
+        let before = self.file(context, name).await?;
+        let seen = before.identity_of(name, number)?;
+        edit(context, name, |file| file.remove_one(name, seen)).await?;
+        context.reclaim_removed(&before).await
     }
 
     async fn verify(
