@@ -535,6 +535,16 @@ The model's `Crawl` still has at most two aggregators, where it had three before
 | `one_bad_block.c` | it spoilt every large write, where its first version spoilt six, so a read-back that only sampled would have passed. `rot_during_a_save_is_confirmed` now has both cases | stricter |
 | `known.rs`, again | the hang of `stuck-long-tasks` has moved from seed 0 to seed 6, and `crawling` 111 must hold | as strict |
 
+## With pins
+
+A checkpoint that was copied into a `FILE.sheaf` no longer expires there. Neither change has had a second reader.
+
+| test | change |
+| --- | --- |
+| `nothing_expires_while_the_only_description_that_knew_how_many_to_keep_is_damaged` | the two checkpoints that it has copied in must stay at the end. Those that were saved there must still expire, and only then |
+| `touched_flat_file_keeps_a_checkpoint_too_many` | it unpins the copies before the save, and then asks the same |
+| three tests of `Expiry` in `core/folder/history.rs` | moved to `core/expiry.rs`, with the same cases |
+
 ## With late aborts, error handlers and static Fortran variables
 
 The reader ran the scripts of aborts, handlers and the repeated write, and had the Fortran programs print why they were refused. The rest was only read.

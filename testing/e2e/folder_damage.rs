@@ -300,7 +300,8 @@ fn nothing_expires_while_the_only_description_that_knew_how_many_to_keep_is_dama
 
         shell(&rig, "rm -r store/f.sheaf/3");
         rig.save_whole("f", 7, SIZE);
-        assert_eq!(kept_numbers(&rig), [6, 7]);
+        // The first two were copied here.
+        assert_eq!(kept_numbers(&rig), [1, 2, 6, 7]);
     });
 }
 

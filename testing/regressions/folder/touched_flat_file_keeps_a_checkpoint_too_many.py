@@ -14,6 +14,9 @@ def touched(folder):
 def copied(folder):
     copy = Folder()
     run("cp", "-r", f"{folder.dir}/.", copy.dir)
+    # Copies count as pinned.
+    for number in 1, 2:
+        copy.sheaf("unpin", "f", number)
     return copy
 
 
