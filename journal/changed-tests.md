@@ -545,6 +545,17 @@ A checkpoint that was copied into a `FILE.sheaf` no longer expires there. Neithe
 | `touched_flat_file_keeps_a_checkpoint_too_many` | it unpins the copies before the save, and then asks the same |
 | three tests of `Expiry` in `core/folder/history.rs` | moved to `core/expiry.rs`, with the same cases |
 
+## With signposts and read-only flat files
+
+These have had no second reader yet.
+
+| test | change |
+| --- | --- |
+| `test_named_files.py`, `patterns_as_typed_protect_nothing` | a stored file's path has a signpost, where it had to be free. The second names `segments` |
+| `neighbour_in_a_list_parts_a_name_with_a_space` | it tells a stored file by its `FILE.sheaf`, since that is now at its path too |
+| `lists_with_spaces_or_semicolons` | it names `segments`, and asks whether the bytes are at the path |
+| `static_pnetcdf_cannot_restart` | it names `segments`, and has a case in `flat` too |
+
 ## With late aborts, error handlers and static Fortran variables
 
 The reader ran the scripts of aborts, handlers and the repeated write, and had the Fortran programs print why they were refused. The rest was only read.

@@ -77,13 +77,19 @@ impl Location {
 
     /// The folder at `path`, with the options that the variables give.
     pub fn folder(path: PathBuf, variable: Lookup) -> Result<Self, SheafError> {
-        let format = variables::word(variable, "SHEAF_FORMAT")?.unwrap_or_default();
+        let format = variables::word(variable, "SHEAF_FORMAT")?;
         let keep = variables::parsed(variable, "SHEAF_KEEP")?;
         let keep_every = variables::parsed(variable, "SHEAF_KEEP_EVERY")?;
         let from = variables::path(variable, "SHEAF_FROM")?;
         let trusts_network = variables::trusts_network(variable)?;
-        let options =
-            FolderOptions { format, keep, keep_every, trusts_network, ..Default::default() };
+        let options = FolderOptions {
+            format: format.unwrap_or_default(),
+            is_format_unset: format.is_none(),
+            keep,
+            keep_every,
+            trusts_network,
+            ..Default::default()
+        };
         Ok(Self::Folder(path, options, from))
     }
 
@@ -120,11 +126,18 @@ impl Location {
                 ("SHEAF_KEEP", show(keep).into()),
                 ("SHEAF_KEEP_EVERY", show(keep_every).into()),
             ],
-            Self::Folder(path, FolderOptions { format, keep, keep_every, .. }, from) => vec![
+            Self::Folder(
+                path,
+                FolderOptions { format, is_format_unset, keep, keep_every, .. },
+                from,
+            ) => vec![
                 ("SHEAF_CLUSTER", "".into()),
                 ("SHEAF_STORE", path.into()),
                 ("SHEAF_FROM", from.clone().unwrap_or_default().into()),
-                ("SHEAF_FORMAT", format.to_string().into()),
+                (
+                    "SHEAF_FORMAT",
+                    if *is_format_unset { "".into() } else { format.to_string().into() },
+                ),
                 ("SHEAF_KEEP", show(keep).into()),
                 ("SHEAF_KEEP_EVERY", show(keep_every).into()),
             ],
