@@ -19,7 +19,6 @@ use sheaf_paths::{Alarm, Ending, ErrorKind, MpiFile, Place, Request, Route, Span
 use crate::error::{Class, Error, Result};
 use crate::ffi::guarded;
 use crate::mpi::MpiComm;
-use crate::regrets::{self, Regret};
 use crate::routes::ROUTES;
 use crate::unwind::has_panicked;
 
@@ -297,26 +296,22 @@ extern "C" fn path_discount_syncs(handle: &Handle) {
 }
 
 #[c_function]
-extern "C" fn path_doubt_close(handle: &Handle) {
-    handle.lock().doubt_close();
-}
-
-#[c_function]
 extern "C" fn path_end(
     handle: Box<Handle>,
     comm: MpiComm,
     ending: Ending,
     has_committed: &mut bool,
     has_written_in_place: &mut bool,
+    is_left_torn: &mut bool,
 ) -> c_int {
     guarded(|| {
         let mut handle = handle.into_inner();
         handle.after(false, has_panicked());
         let ended = handle.end(comm.into(), ending).map_err(translate)?;
         ended.notices.into_iter().for_each(say_once);
-        ended.regret.map(Regret::Ordinary).into_iter().for_each(regrets::remember);
         *has_committed = ended.has_committed;
         *has_written_in_place = ended.has_written_in_place;
+        *is_left_torn = ended.is_left_torn;
         Ok(())
     })
 }
@@ -372,6 +367,12 @@ unsafe extern "C" fn path_of_draft(path: *const c_char, job: u64, draft: &mut [u
         refusal.message.into_iter().for_each(|why| say_once(format!("{place} may be torn: {why}")));
     }
     found.inspect(|found| copy_out(found.as_os_str().as_bytes(), draft)).is_some()
+}
+
+#[c_function(on_panic = 0)]
+unsafe extern "C" fn path_identity(path: *const c_char) -> u64 {
+    // SAFETY: the shim passes a terminated string.
+    unsafe { place_of(path) }.map_or(0, |place| place.identity())
 }
 
 #[c_function(on_panic = 0)]
