@@ -26,7 +26,6 @@ mod hub;
 mod layout;
 mod looks;
 mod mpi;
-mod regrets;
 mod routes;
 mod routing;
 mod settings;
