@@ -293,7 +293,8 @@ mod tests {
 
     #[test]
     fn a_failure_is_given_once_and_only_if_nobody_has_had_it() {
-        let hearers: [(fn(&Saving), bool); 4] = [
+        type Hearer = fn(&Saving);
+        let hearers: [(Hearer, bool); 4] = [
             (|_| (), false),
             (|saving| _ = saving.has_ended(), false),
             (|saving| _ = saving.test(), true),
