@@ -5,10 +5,11 @@ That build and the changes named here were steps on the way to 2622b70, and are 
 Most of the folder's checks were then [made strict again](folder-directories.md), and the end of [review 7](review-7.md) says which. The disks of `crawling` still
 take their calls in order.
 
-## Fills
+## Fills, and what Python takes
 
 | test | change | verdict |
 | --- | --- | --- |
+| `mistakes.py` | a view with gaps and the other byte order are no longer mistakes. `test_python.py` saves and loads both | another rule |
 | the surveys of `inventory_tests.rs` | ranks no longer write the gaps, and survey one array only to name a missing cell. The tests ask that every cell be held or in exactly one gap, of one array and not two. `components.rs`, which checks the filled cells, is unchanged | the same claim, of what is left |
 
 ## Fortran's copies

@@ -94,6 +94,29 @@ class Python(ClusterTest):
             self.job.load_into("f", {"t": sheaf.Block(back, whole.shape, map=other, axis=(-2, -1), order=order)})
             assert_equal(back, [[row[8], -9, -1, row[8]] for row in columns])
 
+    def test_views_scalars_the_other_byte_order_and_dlpack_are_saved_and_loaded(self):
+        class Foreign:
+            def __init__(self, cells):
+                self.__dlpack__, self.__dlpack_device__ = cells.__dlpack__, cells.__dlpack_device__
+
+        whole = np.arange(24.0).reshape(4, 6)
+        saved = {"view": whole[::-1, ::2], "big": whole.astype(">i4"), "step": 7, "time": 0.5, "broad": np.broadcast_to(1.0, (2, 2))}
+        self.job.save("f", 1, saved | {"foreign": Foreign(whole)})
+        assert_equal(sheaf.load("f"), saved | {"foreign": whole})
+        room, big, foreign = np.full((4, 6), -1.0), np.zeros((4, 6), ">i4"), np.zeros((4, 6))
+        self.job.load_into("f", {"view": room[:, 1::2], "big": big, "foreign": Foreign(foreign)})
+        assert_equal([room[:, 1::2], room[:, ::2], big, foreign], [saved["view"], -1, whole, whole])
+        for name in "step", "broad":
+            self.assertRaisesRegex(sheaf.Invalid, "read-only", self.job.load_into, "f", {name: saved[name]})
+
+    def test_a_load_into_views_leaves_a_halo_alone_that_is_another_blocks_cells(self):
+        whole, room = np.arange(12.0).reshape(2, 6), np.zeros((2, 6))
+        self.job.save("f", 1, {"a": whole})
+        west = sheaf.Block(room[:, :4], (2, 6), (0, 0), halo=[(0, 0), (0, 1)])
+        east = sheaf.Block(room[:, 2:], (2, 6), (0, 3), halo=[(0, 0), (1, 0)])
+        self.job.load_into("f", {"a": [west, east]})
+        assert_equal(room, whole)
+
     def test_a_mistake_in_a_map_is_named(self):
         for words, ids, more in [
             ("cell 6", [1, 6], {}),

@@ -1,8 +1,8 @@
-"""Numpy arrays as blocks. Nothing here copies an array: what would need that is an error."""
+"""Numpy arrays as blocks."""
 
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any, Literal, NamedTuple, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,15 +10,14 @@ from numpy.typing import NDArray
 from . import _native
 from ._map import Map, native_mapping
 from ._metadata import Attrs, PlainMetadata, plain_attrs, plain_dims
-
-Order: TypeAlias = Literal["C", "F"]
+from ._staging import Cells, Order, Staged, as_numpy
 
 
 @dataclass(frozen=True)
 class Block:
     """This rank's part of an array of `shape`, which begins at the index `start`.
 
-    `data` is contiguous in `order`, and includes the halo, which is neither saved nor loaded.
+    `data` includes the halo, which is neither saved nor loaded. It is copied unless it is contiguous in `order`.
     `halo` gives the cells at each end of every axis, or a (before, after) pair for each axis.
     `dims` has a name for each axis, and `attrs` the array's attributes. Ranks that give one must agree.
 
@@ -27,7 +26,7 @@ class Block:
     place, and the whole of every other axis.
     """
 
-    data: NDArray[Any]
+    data: Cells
     shape: Sequence[int]
     start: Sequence[int] | None = None
     halo: int | Sequence[tuple[int, int]] = 0
@@ -42,13 +41,13 @@ class Block:
 class Whole:
     """An array that is the same on every rank, with a name for each axis, and attributes."""
 
-    data: NDArray[Any] | np.generic
+    data: Cells
     dims: Sequence[str] = ()
     attrs: Attrs = field(default_factory=dict)
 
 
-# A plain array or a numpy scalar is whole, and the same on every rank. A list of blocks stands for one.
-Arrays: TypeAlias = Mapping[str, Block | Sequence[Block] | Whole | NDArray[Any] | np.generic]
+# A plain array or a scalar is whole, and the same on every rank. A list of blocks stands for one.
+Arrays: TypeAlias = Mapping[str, Block | Sequence[Block] | Whole | Cells]
 
 
 @dataclass(frozen=True)
@@ -71,6 +70,7 @@ class NativeBlock(NamedTuple):
     part: tuple[list[int], list[int]] | None
     halo: tuple[list[int], list[int]]
     memory: memoryview
+    staged: Staged
     mapping: tuple[_native.Map, int, int] | None = None
 
 
@@ -101,35 +101,37 @@ def _one_by_one(arrays: Arrays) -> Iterator[tuple[str, Any]]:
             yield name, value
 
 
-def _whole(
-    name: str, value: Whole | NDArray[Any] | np.generic, stored: Mapping[str, Stored]
-) -> NativeBlock:
-    data = value.data if isinstance(value, Whole) else value
-    element = _element(name, data)
-    # An array such as one of shape (5, 1) is in both orders, and so suits whichever is stored.
-    wants_fortran = name in stored and stored[name].order == "F"
-    is_fortran = data.flags.f_contiguous and (wants_fortran or not data.flags.c_contiguous)
-    zeros, memory = [0] * data.ndim, _memory(name, data, "F" if is_fortran else "C")
-    return NativeBlock(name, element, is_fortran, list(data.shape), None, (zeros, zeros), memory)
+def _whole(name: str, value: Whole | Cells, stored: Mapping[str, Stored]) -> NativeBlock:
+    data = as_numpy(name, value.data if isinstance(value, Whole) else value)
+    is_fortran = data.flags.f_contiguous
+    # An array such as one of shape (5, 1) is in both orders, and a view with gaps in neither. Those suit whichever is stored.
+    if data.flags.c_contiguous == is_fortran:
+        is_fortran = name in stored and stored[name].order == "F"
+    staged = Staged.of(data, "F" if is_fortran else "C")
+    element, zeros = _element(name, staged.cells), [0] * data.ndim
+    return NativeBlock(name, element, is_fortran, list(data.shape), None, (zeros, zeros), staged.memory(), staged)
 
 
 def _mapped(name: str, block: Block, cells: Map) -> NativeBlock:
-    element, shape = _element(name, block.data), list(block.shape)
+    staged = Staged.of(as_numpy(name, block.data), block.order)
+    element, shape = _element(name, staged.cells), list(block.shape)
     if block.start is not None or np.any(block.halo):
         raise ValueError(f"its array {name} has a map, and so no start or halo; list ghosts in the map")
     if any(length < 0 for length in shape):
         raise ValueError(f"its array {name} has a negative extent")
-    mapping = native_mapping(name, cells, block.axis, shape, block.data.shape)
-    zeros, memory = [0] * len(shape), _memory(name, block.data, block.order)
-    return NativeBlock(name, element, block.order == "F", shape, None, (zeros, zeros), memory, mapping)
+    mapping = native_mapping(name, cells, block.axis, shape, staged.cells.shape)
+    zeros = [0] * len(shape)
+    return NativeBlock(name, element, block.order == "F", shape, None, (zeros, zeros), staged.memory(), staged, mapping)
 
 
 def _part(name: str, block: Block) -> NativeBlock:
+    if block.order not in ("C", "F"):
+        raise ValueError(f"its array {name} has the order {block.order!r}, which is neither C nor F")
     if block.map is not None:
         return _mapped(name, block, block.map)
     if block.start is None or block.axis is not None:
         raise ValueError(f"its array {name} needs either a start, or a map and its axis")
-    data, element = block.data, _element(name, block.data)
+    data = as_numpy(name, block.data)
     halo = [(block.halo, block.halo)] * data.ndim if isinstance(block.halo, int) else block.halo
     if {len(block.shape), len(block.start), len(halo)} != {data.ndim}:
         raise ValueError(f"its array {name} needs a shape, a start and a halo of {data.ndim} axes")
@@ -137,9 +139,10 @@ def _part(name: str, block: Block) -> NativeBlock:
     count = [held - sum(ends) for held, ends in zip(data.shape, halo)]
     if any(cells < 0 for cells in [*block.shape, *block.start, *before, *after, *count]):
         raise ValueError(f"its array {name} has a negative extent, or is smaller than its halo")
-    part, memory = (list(block.start), count), _memory(name, data, block.order)
-    is_fortran = block.order == "F"
-    return NativeBlock(name, element, is_fortran, list(block.shape), part, (before, after), memory)
+    interior = tuple(slice(first, first + cells) for first, cells in zip(before, count))
+    staged = Staged.of(data, block.order, interior)
+    element, part = _element(name, staged.cells), (list(block.start), count)
+    return NativeBlock(name, element, block.order == "F", list(block.shape), part, (before, after), staged.memory(), staged)
 
 
 def _element(name: str, data: object) -> str:
@@ -150,13 +153,3 @@ def _element(name: str, data: object) -> str:
     if not data.dtype.isnative or data.dtype.kind not in "iufc":
         raise TypeError(f"its array {name} cannot hold {data.dtype}")
     return str(data.dtype.name)
-
-
-def _memory(name: str, data: NDArray[Any] | np.generic, order: Order) -> memoryview:
-    if not {"C": data.flags.c_contiguous, "F": data.flags.f_contiguous}.get(order):
-        raise ValueError(
-            f"its array {name} is not contiguous in {order} order; give all of it, and its halo"
-        )
-    memory = np.asarray(data).reshape(-1, order=order).view(np.uint8).data
-    # A scalar has just been copied, so a load into it would be lost.
-    return memory.toreadonly() if isinstance(data, np.generic) else memory

@@ -18,9 +18,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _native
-from ._arrays import Arrays, Order, Stored, describe, describe_metadata
+from ._arrays import Arrays, Stored, describe, describe_metadata
 from ._errors import Error, Expired, Invalid, NotCommitted
 from ._metadata import Attrs, numpy_attrs
+from ._staging import Order
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -165,7 +166,7 @@ class Job:
     def saving(self) -> Saving | None:
         """The save in the background that began last."""
         last = self._job.saving()
-        return last and Saving(last)
+        return None if last is None else Saving(last)
 
     def find(self, file: str, checkpoint: int | None = None) -> Checkpoint:
         """A checkpoint, or the newest, and what it holds."""
@@ -175,7 +176,11 @@ class Job:
         """Fills arrays from a checkpoint, or from the newest, and gives its number."""
 
         def fill(found: Checkpoint) -> int:
-            return self._job.load(found._pinned, describe(arrays, found.arrays))
+            blocks = describe(arrays, found.arrays)
+            number = self._job.load(found._pinned, blocks)
+            for block in blocks:
+                block.staged.hand_back()
+            return number
 
         return self._with_found(file, checkpoint, fill)
 

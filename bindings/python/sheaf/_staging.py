@@ -1,0 +1,63 @@
+"""What a program may give as an array, and the copy that stands in for one that is not plain memory."""
+
+from dataclasses import dataclass
+from typing import Any, Literal, Protocol, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+Order: TypeAlias = Literal["C", "F"]
+
+
+class HasDLPack(Protocol):
+    """An array of another library, such as a tensor of PyTorch."""
+
+    def __dlpack__(self) -> Any: ...
+
+
+Cells: TypeAlias = NDArray[Any] | np.generic | HasDLPack | complex
+
+
+def as_numpy(name: str, data: Any) -> NDArray[Any]:
+    """`data` as a numpy array in the same memory. A scalar has none, so it becomes one that is read-only."""
+    if isinstance(data, np.generic | int | float | complex):
+        scalar = np.array(data)
+        scalar.flags.writeable = False
+        return scalar
+    if isinstance(data, np.ndarray) and not isinstance(data, np.ma.MaskedArray):
+        return np.asarray(data)
+    if isinstance(data, np.ndarray) or not hasattr(data, "__dlpack__"):
+        raise TypeError(f"its array {name} is of type {type(data).__name__}, not a plain array")
+    try:
+        return np.from_dlpack(data)
+    except (BufferError, RuntimeError, TypeError) as error:
+        raise TypeError(f"its array {name} cannot be reached through DLPack: {error}") from error
+
+
+@dataclass(frozen=True)
+class Staged:
+    """An array, and contiguous `cells` in the machine's byte order that stand for it in a call."""
+
+    original: NDArray[Any]
+    cells: NDArray[Any]
+    # Where its halo is not.
+    interior: tuple[slice, ...]
+
+    @classmethod
+    def of(cls, data: NDArray[Any], order: Order, interior: tuple[slice, ...] = ()) -> "Staged":
+        """This copies only a view with gaps, or an array of the other order or byte order."""
+        native = data.dtype if data.dtype.isnative else data.dtype.newbyteorder("=")
+        cells = np.asarray(data, native, order)
+        if not data.flags.writeable:
+            # A load is then refused, where it would have filled only the copy.
+            cells.flags.writeable = False
+        return cls(data, cells, interior)
+
+    def memory(self) -> memoryview:
+        """The bytes of the cells."""
+        return self.cells.ravel("K").view(np.uint8).data
+
+    def hand_back(self) -> None:
+        """Follows a load. The halo is left alone, since it may be the cells of another block."""
+        if self.cells is not self.original:
+            self.original[self.interior] = self.cells[self.interior]
