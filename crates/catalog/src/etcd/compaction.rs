@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use sheaf_core::timeouts;
 
 use super::channel::{Channel, EtcdError};
-use super::messages::{AskStatus, ChangeAlarm, Compact, Defragment};
+use super::messages::{AlarmRequest, AskStatus, Compact, Defragment};
 use super::startup_check::Others;
 
 /// A database is compacted once it has doubled, and has grown by at least this many bytes.
@@ -40,10 +40,14 @@ async fn tidy(channel: &Channel, smallest: &mut u64) -> Result<(), EtcdError> {
     // This fails if another member has just asked for the same.
     channel.call(&Compact { revision: status.revision(), waits: true }).await.ok();
     *smallest = status.bytes_in_use;
-    if let Some(member) = status.member().filter(|_| is_full) {
+    if is_full {
         tracing::warn!("etcd has reached its quota, so it is compacted");
         channel.call(&Defragment {}).await?;
-        channel.call(&ChangeAlarm::has_room(member)).await?;
+        // An alarm outlives the member that raised it, and a member that restarts gets a new id. So all
+        // are taken back. A member that is still full raises its own again at the next write.
+        for alarm in channel.call(&AlarmRequest::who_is_full()).await?.raised {
+            channel.call(&AlarmRequest::has_room(alarm.member)).await?;
+        }
     }
     Ok(())
 }

@@ -313,8 +313,11 @@ impl Method for Defragment {
     type Reply = ();
 }
 
+/// The alarm that a member has reached its quota. While any member has it, all refuse every write.
+const NO_SPACE: i32 = 1;
+
 #[derive(Clone, PartialEq, Message)]
-pub struct ChangeAlarm {
+pub struct AlarmRequest {
     #[prost(int32, tag = "1")]
     action: i32,
     #[prost(uint64, tag = "2")]
@@ -323,18 +326,35 @@ pub struct ChangeAlarm {
     alarm: i32,
 }
 
-impl ChangeAlarm {
-    /// Takes back the alarm that `member` has reached its quota. Until then all refuse every write.
+impl AlarmRequest {
+    /// Asks which members have reached their quota, former ones too.
+    pub fn who_is_full() -> Self {
+        const GET: i32 = 0;
+        Self { action: GET, member: 0, alarm: NO_SPACE }
+    }
+
+    /// Takes back the alarm that `member` has reached its quota.
     pub fn has_room(member: u64) -> Self {
         const DEACTIVATE: i32 = 2;
-        const NO_SPACE: i32 = 1;
         Self { action: DEACTIVATE, member, alarm: NO_SPACE }
     }
 }
 
-impl Method for ChangeAlarm {
+#[derive(Clone, PartialEq, Message)]
+pub struct Alarms {
+    #[prost(message, repeated, tag = "2")]
+    pub raised: Vec<Alarm>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Alarm {
+    #[prost(uint64, tag = "1")]
+    pub member: u64,
+}
+
+impl Method for AlarmRequest {
     const PATH: &str = "/etcdserverpb.Maintenance/Alarm";
-    type Reply = ();
+    type Reply = Alarms;
 }
 
 #[cfg(test)]
