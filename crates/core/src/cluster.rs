@@ -26,11 +26,15 @@ pub struct Cluster {
     pub parity: u8,
     /// The costs that storage servers add to their real ones.
     pub model: Model,
-    /// Whether bulk data is encrypted. Everything else always is.
+    /// Whether bulk data crosses the network in the clear. Everything else is always encrypted.
     ///
-    /// It keeps someone on the wire from reading or changing a checkpoint's bytes. Turn it off
-    /// only if nobody else can watch or rewrite the network's packets. journal/transport.md has its cost.
-    pub encrypt: bool,
+    /// That saves processor time: see journal/transport.md. It is off because someone on the wire could
+    /// then read or change a checkpoint's bytes. Turn it on only if nobody else can reach the packets.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub trust_network: bool,
+    /// Has no effect. Earlier versions wrote `encrypt = false` unasked, so it shows nobody's choice.
+    #[serde(rename = "encrypt", skip_serializing_if = "Option::is_none")]
+    pub former_encrypt: Option<bool>,
     /// The ports on which node leaders may listen. By default the system chooses.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub node_ports: Option<RangeInclusive<u16>>,
@@ -243,7 +247,8 @@ impl Default for Cluster {
             keep: 2,
             parity: 1,
             model: Model::None,
-            encrypt: true,
+            trust_network: false,
+            former_encrypt: None,
             node_ports: None,
             suspect_after: 4.0,
             repair_after: 30.0,
@@ -284,6 +289,13 @@ impl Cluster {
         problem.map_or(Ok(cluster), |problem| Err(invalid(&problem)))
     }
 
+    /// What to tell an operator whose file has `encrypt = false`, and whose bytes are encrypted.
+    pub fn ignored_encrypt(&self) -> Option<String> {
+        let notice = "`encrypt = false` in the cluster file is ignored, and all bytes are encrypted. \
+                      Delete that line. To send them in the clear, put `trust_network = true` in its place";
+        (self.former_encrypt == Some(false) && !self.trust_network).then(|| notice.to_owned())
+    }
+
     /// The text of the cluster file.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("a cluster is made of tables, numbers and text")
@@ -316,7 +328,7 @@ impl Cluster {
     /// The settings of jobs that save to a folder.
     pub fn of_folder(options: FolderOptions) -> Self {
         Self {
-            encrypt: !options.trusts_network,
+            trust_network: options.trusts_network,
             folder: Some(options),
             traits: StoreTraits::FOLDER,
             ..Self::default()

@@ -37,7 +37,7 @@ fn main() -> Outcome<()> {
     for (name, address, encrypt) in
         [("local", &local, false), ("tcp", &tcp, false), ("tcp, encrypted", &tcp, true)]
     {
-        let cluster = Arc::new(Cluster { encrypt, ..Cluster::default() });
+        let cluster = Arc::new(Cluster { trust_network: !encrypt, ..Cluster::default() });
         let site = Site { path: folder.path().into(), from: None, cluster, keys: keys.clone() };
         let (near, far) = (Runtime::new(&site, 1)?, Runtime::new(&site, 1)?);
         let (host, listener) = (far.host(), far.host().listen(address)?);

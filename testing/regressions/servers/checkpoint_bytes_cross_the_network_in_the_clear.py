@@ -1,7 +1,6 @@
 #!/usr/bin/python3
 """K25. With default settings, nobody without the key may read a checkpoint off the wire. A job reaches its own cluster through relays,
-which look for its bytes in what they pass on. CONTROL=1 sets `encrypt = true`."""
-import os
+which look for its bytes in what they pass on."""
 import socket
 import threading
 from contextlib import suppress
@@ -10,7 +9,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
-from kit import Cluster, Job, MiB, OK, RELEASE, deal, image, layout, require, run, verdict
+from kit import Cluster, Job, MiB, OK, deal, image, layout, require, verdict
 
 SIZE = 8 * MiB
 passed = []
@@ -38,10 +37,6 @@ def listening_relay(address):
 
 with Cluster(servers=3, aggregators=0) as cluster:
     file = cluster.dir / "cluster.toml"
-    if os.environ.get("CONTROL"):
-        run(RELEASE / "sheaf", "down", cluster.dir)
-        file.write_text("encrypt = true\n" + re.sub(r"(?m)^encrypt *=.*\n", "", file.read_text()))
-        cluster.up()
     relayed = file.with_name("relayed.toml")
     relayed.write_text(re.sub(r"127\.0\.0\.1:(\d+)", listening_relay, file.read_text()))
     with Job(cluster, 1, 1, SHEAF_CLUSTER=str(relayed)) as job:

@@ -1,8 +1,7 @@
 #!/usr/bin/python3
 """Promises 26 and 27. Under `ulimit -d`, a model takes all the memory that is left, and writes a stored file on servers as it has before.
-The calls may fail, but the job must go on. The cluster encrypts, as by default. With CONTROL=1 it has `encrypt = false`."""
+The calls may fail, but the job must go on. The cluster encrypts, as by default. With CONTROL=1 it has `trust_network = true`."""
 import os
-import re
 
 from steps import HERE, Cluster, Launch, compiled, require, verdict
 
@@ -11,7 +10,7 @@ with Cluster(servers=3, aggregators=0) as cluster:
     if os.environ.get("CONTROL"):
         cluster.sheaf("down", cluster.dir)
         file = cluster.dir / "cluster.toml"
-        file.write_text("encrypt = false\n" + re.sub(r"(?m)^encrypt.*\n", "", file.read_text()))
+        file.write_text("trust_network = true\n" + file.read_text())
         cluster.up()
     # A backtrace needs memory too, and can hang.
     with Launch(cluster, [program, "sheaf:f"], 1, "mpich", RUST_BACKTRACE=0) as job:

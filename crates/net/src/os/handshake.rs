@@ -40,8 +40,8 @@ impl Terms {
     pub fn new(site: &Site, address: &Address) -> Self {
         let protection = match address {
             Address::Local(_) => Protection::Bare,
-            Address::Network(_) if site.cluster.encrypt => Protection::Encrypted,
-            Address::Network(_) => Protection::Checksummed,
+            Address::Network(_) if site.cluster.trust_network => Protection::Checksummed,
+            Address::Network(_) => Protection::Encrypted,
         };
         Self { protection, local_name: local_name(address).cloned() }
     }

@@ -77,7 +77,7 @@ fn send_past(
     mut meddle: impl FnMut(&mut [u8]) + Send + 'static,
 ) -> io::Result<(Vec<u8>, Vec<u8>)> {
     let rig = Rig::new(settings);
-    let dialler = rig.sibling(|cluster| cluster.encrypt = false);
+    let dialler = rig.sibling(|cluster| cluster.trust_network = true);
     rig.run(async {
         let mut listener = rig.host.listen(&loopback()).unwrap();
         let meddle = move |stretch: &mut [u8]| {
@@ -94,21 +94,22 @@ fn send_past(
 
 #[test]
 fn heads_are_always_hidden_and_bulk_if_the_listener_says_so() {
-    for encrypt in [false, true] {
+    for trusts in [false, true] {
         let (frame, wire) = (frame(100, 100), Arc::new(Mutex::new(Vec::new())));
         let tap = wire.clone();
         let overhear = move |stretch: &mut [u8]| tap.lock().extend_from_slice(stretch);
-        let arrived = send_past(&format!("encrypt = {encrypt}"), frame.clone(), overhear).unwrap();
+        let settings = format!("trust_network = {trusts}");
+        let arrived = send_past(&settings, frame.clone(), overhear).unwrap();
         assert_eq!(arrived, (frame.head.clone(), frame.bulk.concat()));
         let overheard = |secret: &[u8]| wire.lock().windows(100).any(|bytes| bytes == secret);
         assert!(!overheard(&frame.head));
-        assert_eq!(overheard(&frame.bulk[0]), !encrypt);
+        assert_eq!(overheard(&frame.bulk[0]), trusts);
     }
 }
 
 #[test]
 fn a_flipped_bit_is_noticed() {
-    const CLEAR: &str = "encrypt = false";
+    const CLEAR: &str = "trust_network = true";
     for (settings, frame) in
         [(CLEAR, frame(9000, 0)), (CLEAR, frame(0, 9000)), ("", frame(0, 9000))]
     {
@@ -123,6 +124,16 @@ fn a_flipped_bit_is_noticed() {
     }
 }
 
+/// The receiver sees the same if a bit flips in its own buffer, after TLS has passed the bytes.
+#[test]
+fn bulk_that_differs_from_its_senders_checksum_is_refused_with_and_without_encryption() {
+    for settings in ["", "trust_network = true"] {
+        let mut frame = frame(10, 9000);
+        frame.checksum = Some(sheaf_core::codec::checksum(&frame.bulk.concat()) ^ 1);
+        assert_eq!(send_past(settings, frame, |_| {}).unwrap_err().kind(), ErrorKind::InvalidData);
+    }
+}
+
 fn preamble(head: usize, bulk: usize, checksum: u32) -> Vec<u8> {
     [head as u32, bulk as u32, checksum].map(u32::to_le_bytes).concat()
 }
@@ -130,7 +141,7 @@ fn preamble(head: usize, bulk: usize, checksum: u32) -> Vec<u8> {
 /// TLS does this by itself once in sixteen million records.
 #[test]
 fn keys_may_change_between_a_head_and_its_clear_bulk() {
-    let rig = Rig::new("encrypt = false");
+    let rig = Rig::new("trust_network = true");
     let mut listener = rig.host.listen(&loopback()).unwrap();
     let mut tls = rig.speak_tls(&listener.address(), &[protocol()], true);
     tls.read_exact(&mut [0]).unwrap();

@@ -179,7 +179,7 @@ fn an_idle_connection_holds_little_memory_even_after_a_large_frame() {
     in_own_process(|| {
         // SAFETY: The call takes no pointer.
         let allocated = || unsafe { libc::mallinfo2() }.uordblks;
-        let rig = Rig::new("encrypt = true");
+        let rig = Rig::new("");
         let (large, before) = (frame(200_000, 200_000), allocated());
         let idle = |_| {
             let (mut near, mut far) = rig.run(rig.pipes(&loopback()));

@@ -107,9 +107,9 @@ pub fn loopback() -> Address {
 
 /// A rig and an address for each way in which bulk can travel.
 pub fn every_transport() -> [(Rig, Address); 3] {
-    let local = Rig::new("encrypt = true");
+    let local = Rig::new("");
     let name = local.local();
-    [(Rig::new("encrypt = false"), loopback()), (Rig::new(""), loopback()), (local, name)]
+    [(Rig::new("trust_network = true"), loopback()), (Rig::new(""), loopback()), (local, name)]
 }
 
 pub fn noise(seed: u64, length: usize) -> Bytes {

@@ -106,10 +106,11 @@ fn saves_and_restarts_on_tmpfs() {
 #[test]
 fn a_write_that_was_damaged_on_the_way_closes_its_link_and_is_not_stored() {
     // A whole stripe, a part of one, and parts of two.
-    for (offset, length) in [(0, STRIPE), (7, 100), (STRIPE - 50, 100)] {
+    let writes = [(0, STRIPE), (7, 100), (STRIPE - 50, 100)];
+    let cases = [false, true].into_iter().flat_map(|trusts| writes.map(|write| (trusts, write)));
+    for (trust_network, (offset, length)) in cases {
         let mut machine = Machine::new();
-        // Only bulk in the clear has a checksum. TLS notices damage to any other by itself.
-        Arc::make_mut(&mut machine.site.cluster).encrypt = false;
+        Arc::make_mut(&mut machine.site.cluster).trust_network = trust_network;
         machine.live(async |server| {
             let bytes = content(0, 0, length);
             let sent = Some(checksum(&bytes) ^ 1);
