@@ -27,7 +27,7 @@ extern "C" {
 #define SHEAF_UNAVAILABLE 5   /* too few servers or aggregators; from sheaf_join, no catalog */
 #define SHEAF_NO_SPACE 6      /* the servers' disks or the folder are full, or over quota */
 #define SHEAF_CORRUPT 7       /* damaged beyond what redundancy can rebuild */
-#define SHEAF_CONFLICT 8      /* the number is not above the newest, or another job was first */
+#define SHEAF_CONFLICT 8      /* the number is not above the newest, another job was first, or the file has gone back */
 #define SHEAF_DENIED 9        /* wrong or missing key; no permission for the folder */
 #define SHEAF_NO_MEMORY 10    /* no memory for a list of pieces or a buffer; a smaller call may work */
 

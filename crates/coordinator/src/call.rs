@@ -147,8 +147,8 @@ impl<'a> RunningCall<'a> {
                 let outcome = self.attempt.decide(Ok(self.attempt.report.clone())).await;
                 let outcome =
                     outcome.inspect(|report| events::loaded(self.attempt.id, &file, report));
-                if outcome.is_ok() && summary.bytes > 0 {
-                    self.known_files.note(&self.attempt, &file, self.attempt.newest);
+                if let Some(report) = outcome.as_ref().ok().filter(|_| summary.bytes > 0) {
+                    self.known_files.note(&file, report);
                 }
                 // Only the tree carries the list.
                 Ok(outcome.map(|recorded| Report { arrays, ..recorded }))
@@ -184,11 +184,12 @@ impl<'a> RunningCall<'a> {
         self.attempt.report.saved_by = Some(self.attempt.id);
         let inherited = base.as_ref().filter(|_| inherits);
         let save = async {
-            if inherits {
-                self.known_files.check(&self.attempt, &file).await?;
-            }
             let intent = SaveIntent { file: &file, size, arrays: &arrays, inherits };
             self.attempt.context.backend.begin_save(&mut self.attempt, intent).await?;
+            // Only now, since a base whose description is lost looks like none until that has reported it.
+            if inherits {
+                self.known_files.check(&file, inherited)?;
+            }
             self.save_over(&file, summary, size, &arrays, inherited).await
         };
         let mut root = lease.during(save).await?;
@@ -199,8 +200,8 @@ impl<'a> RunningCall<'a> {
                     root = lease.during(self.attempt.confirm_anew(&root, refusal)).await?;
                 }
                 outcome => {
-                    if outcome.is_ok() {
-                        self.known_files.note(&self.attempt, &file, number);
+                    if let Ok(report) = &outcome {
+                        self.known_files.note(&file, report);
                     }
                     return Ok(outcome);
                 }
@@ -283,8 +284,12 @@ impl<'a> RunningCall<'a> {
         if saved_by.is_some_and(is_gone) {
             return Err(Status::Expired.because(format!("{file} was removed while it was read")));
         }
-        let found = self.attempt.context.unless_unimported(file, found).await?;
-        Ok(Hold::new(&self.attempt, file, found))
+        let found = self.attempt.context.unless_unimported(file, found).await;
+        // The model starts from nothing then, and there is nothing that it could read to say so.
+        if number.is_none() && found.as_ref().is_err_and(|it| it.status == Status::NotCommitted) {
+            self.known_files.forget(file);
+        }
+        Ok(Hold::new(&self.attempt, file, found?))
     }
 
     /// Gives the checkpoint's arrays, if the call is one that asks for those.

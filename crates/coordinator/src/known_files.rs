@@ -1,51 +1,110 @@
-//! What a job knows of its files, so that it notices when a backup has been restored under it.
+//! What a job knows of its files, so that it notices when one has gone back under it.
 //!
-//! A save that declares only some bytes counts on the rest being as the job last saved or read them. What
-//! `sheaf rm` removes counts as never committed. But what a restore loses was committed, and a save that
-//! inherited from an older checkpoint in its place would mix two states of the model.
+//! A save that declares only some bytes counts on the rest being as the job last saved or read them. If
+//! it inherited from an older checkpoint, it would mix two states of the model. So its base must be the
+//! known checkpoint, or have a higher number. It does not matter why the file went back: a restored
+//! backup, `sheaf rm` and a deletion by hand all look alike.
 
 use std::collections::BTreeMap;
 
-use sheaf_core::catalog_log::LogPosition;
-use sheaf_core::{Checkpoint, FileName, SheafError, Status};
+use sheaf_core::records::KeptCheckpoint;
+use sheaf_core::{AttemptId, Checkpoint, FileName, Report, SheafError, Status};
 
-use crate::attempt::Attempt;
+/// A number can be used again after going back. An attempt never is.
+struct KnownCheckpoint {
+    number: Checkpoint,
+    saved_by: Option<AttemptId>,
+}
 
-/// Beyond this many files, the one that was used longest ago is forgotten.
-const MAX_FILES: usize = 1 << 14;
-
-/// Each file's newest number when the job last saved or read it, and a state of the catalog that was durable then.
+/// The checkpoint of each file that the job last saved or read. No file is forgotten for lack of room.
 #[derive(Default)]
-pub struct KnownFiles(BTreeMap<FileName, (Checkpoint, LogPosition)>);
+pub struct KnownFiles(BTreeMap<FileName, KnownCheckpoint>);
 
 impl KnownFiles {
-    /// Notes that `attempt` has saved or read `file`, whose `newest` checkpoint this is.
-    pub fn note(&mut self, attempt: &Attempt<'_>, file: &FileName, newest: Checkpoint) {
-        let durable = attempt.context.ledger.seen_durable();
-        // A folder has no log, and a draft is lost with its own record.
-        if durable.index == 0 || file.draft_owner().is_some() {
-            return;
-        }
-        self.0.insert(file.clone(), (newest, durable));
-        if self.0.len() > MAX_FILES
-            && let Some((oldest, _)) = self.0.iter().min_by_key(|(_, (_, durable))| durable)
-        {
-            self.0.remove(&oldest.clone());
+    /// Notes the checkpoint that a call has saved or read, by the call's `report`.
+    pub fn note(&mut self, file: &FileName, report: &Report) {
+        // A draft is lost with its own record.
+        if file.draft_owner().is_none() {
+            let known = KnownCheckpoint { number: report.checkpoint, saved_by: report.saved_by };
+            self.0.insert(file.clone(), known);
         }
     }
 
-    /// Refuses to let the open `attempt` inherit from `file`, if that has lost what the job knows.
-    pub async fn check(&self, attempt: &Attempt<'_>, file: &FileName) -> Result<(), SheafError> {
-        match self.0.get(file) {
-            Some(&(known, durable))
-                if attempt.newest < known && attempt.context.ledger.has_lost(durable).await? =>
-            {
-                Err(Status::Conflict.because(format!(
-                    "the cluster was restored to before checkpoint {known} of {file}, from which this \
-                     save would inherit. Restart the job, read the file again, or save all of it"
-                )))
-            }
-            _ => Ok(()),
+    /// Lets the job's next save of `file` inherit from whatever is newest then. Call this when the job
+    /// itself has gone back, or has been told that the file has no checkpoint.
+    pub fn forget(&mut self, file: &FileName) {
+        self.0.remove(file);
+    }
+
+    /// Checks that a partial save of `file` may inherit from `base`, which is none if the file is empty.
+    ///
+    /// # Errors
+    /// [`Status::Conflict`] if that is neither the known checkpoint nor a later one.
+    pub fn check(&self, file: &FileName, base: Option<&KeptCheckpoint>) -> Result<(), SheafError> {
+        let Some(known) = self.0.get(file) else { return Ok(()) };
+        let now = match base {
+            Some(base) if base.number > known.number => return Ok(()),
+            Some(base) if Some(base.attempt) == known.saved_by => return Ok(()),
+            Some(base) if base.number == known.number => "another one has that number".to_owned(),
+            Some(base) => format!("its newest is {}", base.number),
+            None => "it has none".to_owned(),
+        };
+        Err(Status::Conflict.because(format!(
+            "{file} has gone back: this job last saved or read checkpoint {}, and now {now}. A save \
+             of only some bytes would mix two states. Read the file again, save all of it, or \
+             restart the job",
+            known.number
+        )))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sheaf_core::testing::{attempt, checkpoint, file_name};
+
+    use super::*;
+
+    fn report_of(number: u64) -> Report {
+        let saved_by = Some(checkpoint(number, &[]).attempt);
+        Report { checkpoint: Checkpoint(number), saved_by, ..Report::default() }
+    }
+
+    fn knowing(number: u64) -> KnownFiles {
+        let mut known = KnownFiles::default();
+        known.note(&file_name(), &report_of(number));
+        known
+    }
+
+    fn may_inherit(known: &KnownFiles, base: Option<KeptCheckpoint>) -> bool {
+        known.check(&file_name(), base.as_ref()).is_ok()
+    }
+
+    #[test]
+    fn only_the_known_checkpoint_or_a_later_one_is_a_base() {
+        let known = knowing(15);
+        assert!(may_inherit(&known, Some(checkpoint(15, &[]))));
+        assert!(may_inherit(&known, Some(checkpoint(16, &[]))));
+        assert!(!may_inherit(&known, Some(checkpoint(5, &[]))));
+        assert!(!may_inherit(&known, None));
+        let saved_again = KeptCheckpoint { attempt: attempt(99), ..checkpoint(15, &[]) };
+        assert!(!may_inherit(&known, Some(saved_again)));
+    }
+
+    #[test]
+    fn a_read_of_an_older_checkpoint_or_a_fresh_start_ends_the_conflict() {
+        let mut known = knowing(15);
+        known.note(&file_name(), &report_of(5));
+        assert!(may_inherit(&known, Some(checkpoint(5, &[]))));
+        known.forget(&file_name());
+        assert!(may_inherit(&known, None));
+    }
+
+    #[test]
+    fn no_number_of_other_files_makes_one_forgotten() {
+        let mut known = knowing(15);
+        for other in 0..20_000 {
+            known.note(&FileName::new(&format!("other-{other}")).unwrap(), &report_of(20));
         }
+        assert!(!may_inherit(&known, Some(checkpoint(5, &[]))));
     }
 }

@@ -2,8 +2,8 @@
 """Row 10: a byte that no rank declared has its value of the previous committed checkpoint.
 
 A backup is made at checkpoint 5, the job saves 15, and the backup is restored under it. Its partial save of 16 must not take the other
-bytes from 5, however often it is tried. It works again once the job has read the file, or has saved all of it. What `sheaf rm --after` has
-removed counts as never committed (row 74), so there it inherits from 5, also after a recovery.
+bytes from 5, however often it is tried. It works again once the job has read the file, or has saved all of it. So it is for a file that
+`sheaf rm --after` has taken back.
 """
 import shutil
 import sys
@@ -53,7 +53,7 @@ with Cluster(4, 0, "embedded") as cluster, Job(cluster, 2, 2) as job:
     succeeds("recover")
 
     found = {name: partial_save(name) for name in ("read", "whole", "new", "untouched", "removed")}
-    if found != {"read": "CONFLICT", "whole": "CONFLICT", "new": "CONFLICT", "untouched": 5, "removed": 5}:
+    if found != {"read": "CONFLICT", "whole": "CONFLICT", "new": "CONFLICT", "untouched": 5, "removed": "CONFLICT"}:
         verdict(False, f"after the restore, the undeclared bytes of 16 come from: {found}")
     again = partial_save("read")
     require((read := job.read(WHOLE, "read")).status == OK and read.number == 5, f"the read gives {read}")

@@ -6,6 +6,7 @@
 
 mod directories;
 mod drafts;
+mod known;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use sheaf_core::{AttemptId, Checkpoint, Outcome, Report, RunId, SheafError, Stat
 
 use self::directories::Directories;
 use self::drafts::Draft;
+use self::known::KnownToJobs;
 use crate::Promise;
 use crate::fault_log::{Ended, Span};
 use crate::pattern::{File, Plan, Verb};
@@ -139,6 +141,7 @@ struct Model {
     known_durable: BTreeMap<AttemptId, Duration>,
     /// The commands to go back that have not taken effect yet. Each may do so once.
     going_back: Vec<(String, Checkpoint)>,
+    known_to_jobs: KnownToJobs,
     ignores_catalog: bool,
     folder: Directories,
 }
@@ -240,6 +243,9 @@ impl History {
         let (mut model, told) = (self.0.lock(), outcome.clone().map_err(|error| error.status));
         if model.ignores_catalog && told.is_ok() && call.status().is_none() {
             model.commit_reported(world, call);
+        }
+        if call.status().is_none() {
+            model.known_to_jobs.note(call, &told);
         }
         let first = call.told.lock().get_or_insert(told.clone()).clone();
         let verdict = match (outcome, call.plan.verb) {
@@ -388,6 +394,10 @@ impl Model {
         if !self.committed.insert(attempt) || newest.is_some_and(|old| old.number >= number) {
             return wrong("out of order");
         }
+        if self.known_to_jobs.forbids(call, newest) {
+            let why = format!("{attempt} inherits from before what its job last saved or read");
+            return Err((Promise::NoCollateralDamage, why));
+        }
         Ok(Image::new(call, number, newest.filter(|_| inherit)))
     }
 
@@ -435,7 +445,12 @@ impl Model {
         let is_in_the_way = error.status == Status::Conflict
             && error.message.contains("sheaf import")
             && world.folder.users_files.is_shared(&call.plan.file.name);
-        if is_interrupted || follows || is_in_the_way {
+        let has_gone_back = error.status == Status::Conflict
+            && self.states_during(call).iter().any(|state| {
+                let base = self.folder.parent(call.attempt.run, &call.plan.file.name, state);
+                self.known_to_jobs.forbids(call, base.as_ref())
+            });
+        if is_interrupted || follows || is_in_the_way || has_gone_back {
             Ok(())
         } else {
             excuse(world, error, call.span)
