@@ -504,6 +504,21 @@ The model's `Crawl` still has at most two aggregators, where it had three before
 | six scripts of open bugs that rest on a race or on chance | they are marked `sometimes`, and so may hold | not read |
 | `a_short_peak_past_any_limit_on_memory_fails_the_command` | its control has peaks of 30 MB, and not 35. A rank of the benchmark is the whole debug command, which is charged in full and has grown: two peaks came to 137 MB of 136. Four are still too much, and the limits and the failing cases are the same | as strict |
 
+## Partial saves, the newest checkpoint, and the key `encrypt`
+
+| test | change | why |
+| --- | --- | --- |
+| `job_that_outlives_a_restore_mixes_two_checkpoints` | after `sheaf rm --after`, the partial save must be `CONFLICT`, where it had to inherit from 5 | the rule has changed |
+| the simulator's history, and the recorded check's | a partial save over an older base than its job knows may be `CONFLICT`, and must not succeed | likewise |
+| `a_save_is_refused_while_most_servers_are_down_…` in `quorum.rs` | `ls` must fail with four servers of ten, where it had to succeed | a listing names the newest |
+| `a_rack_of_two_goes_on_with_one_server_…` in `quorum.rs` | with one server left, it reads by number, and not the newest | likewise |
+| `replaced_catalog_gives_an_older_checkpoint` | it also asks `ls`, `export` and the mount, and reads by number | stricter |
+| `earlier_builds_cluster_file_sends_bytes_in_the_clear` | it asks for the notice too. Its control sets `trust_network`, and must see the bytes | stricter |
+| the tests that set `encrypt` | they set `trust_network`, or nothing. `checkpoint_bytes_cross_the_network_in_the_clear` lost a control that only set the default | the key has changed |
+| `a_write_that_was_damaged_on_the_way_…` | it runs with and without encryption | stricter |
+| `two_disks_lost_in_turn_lose_unsynced_writes` | between the losses it also goes on when status admits that it cannot tell. It is still expected to fail | status no longer shows zero there |
+| `rot_in_one_members_record_asks_for_a_recovery` | `open.txt` has its new words. It is still expected to fail | the error no longer claims a loss |
+
 ## With the read-back, encryption and long saves
 
 | test | change | verdict of the second reader |

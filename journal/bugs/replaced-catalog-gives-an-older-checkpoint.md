@@ -6,6 +6,6 @@
 
 **Cause.** A catalog that was verified once, and one server that answers, [are enough for a read](forgotten-catalog-denied-a-saved-file.md). None of those that the job reaches has heard of the recovery.
 
-**Fix.** None yet. To ask for a quorum would end reading while most servers are down, which is promised.
+**Fix.** [To name the newest checkpoint needs a quorum](../never-back-in-time.md#the-newest-checkpoint). Reads by number do not.
 
-**Test.** `servers/replaced_catalog_gives_an_older_checkpoint`, which is expected to fail.
+**Test.** `servers/replaced_catalog_gives_an_older_checkpoint`.

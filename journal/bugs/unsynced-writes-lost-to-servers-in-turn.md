@@ -20,6 +20,10 @@ What follows is an argument, and no attempt. Which stripes form a group is known
 
 Neither is a small change. The close fails with an error, and the last checkpoint stays.
 
+**Status.** `sheaf status` showed full redundancy meanwhile. It now gives an unknown count while a file is open for writing and a server is down, or if the file was opened before the last loss.
+The policy counts losses, and each open attempt records that count. A digest of the servers' processes would have needed no counter, but a mere restart or an added server would then have held status for as long as a history file stays open.
+`sheaf top` and the metric still count only what is kept. `stored/status_claims_full_redundancy_for_unsynced_writes` tests it.
+
 **Test.** `stored/rolling_restart_loses_an_open_files_writes`, `stored/retiring_by_the_guide_loses_an_open_files_writes` and `stored/segment_outlasts_pauses_and_restarts`.
 `stored/two_disks_lost_in_turn_lose_unsynced_writes` is expected to fail.
 

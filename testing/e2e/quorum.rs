@@ -39,7 +39,7 @@ fn a_save_is_refused_while_most_servers_are_down_and_never_becomes_visible() {
     let first = rig.save_whole("f", 1, MIB);
     kill_all(&rig, &with_role(&rig, Role::Server)[4..]);
     mentions(&refused(rig.save("f", 2, MIB, &whole(MIB, 2)), Status::Unavailable), &["quorum"]);
-    mentions(&succeeds(&mut rig.sheaf("ls")), &["f"]);
+    mentions(&fails(&mut rig.sheaf("ls")), &["quorum"]);
     rig.up().unwrap();
     rig.expect("f", &first);
 }
@@ -225,8 +225,10 @@ fn a_rack_of_two_goes_on_with_one_server_which_takes_over_what_the_other_had() {
 
         // Every group had a stripe in each of these racks, so only server 1 has any left.
         with_role(&rig, Role::Server)[2..].iter().for_each(|server| rig.destroy(*server));
-        rig.expect("before", &before);
-        rig.expect("after", &after);
+        // It is no quorum, so the checkpoints are read by their number.
+        for (file, image) in [("before", &before), ("after", &after)] {
+            rig.load(file, Some(1), &whole(image.size, 5), image).unwrap();
+        }
     }
 }
 

@@ -17,11 +17,8 @@ pub enum CatalogError {
     /// It could not be reached, had no quorum, or ran out of time.
     #[error("the catalog does not answer: {0}")]
     Unreachable(String),
-    /// It has lost changes, and so its answers mean nothing.
-    #[error(
-        "THE CATALOG HAS BEEN LOST OR ROLLED BACK: {0}. Nothing is read, written or reclaimed \
-         until `sheaf recover` has rebuilt it"
-    )]
+    /// It has lost changes, or its members disagree, and so its answers mean nothing.
+    #[error("{}. Nothing is read, written or reclaimed until `sheaf recover` has rebuilt it", headline(.0))]
     Outdated(String),
     /// It answers, but the servers that must confirm the answer do not.
     #[error(
@@ -49,6 +46,16 @@ pub enum CatalogError {
          done and this lasts, run `sheaf recover`"
     )]
     EarlierVersion,
+}
+
+/// How the reason begins if no member is known to be the wrong one. The catalog's head stores reasons.
+pub(crate) const MEMBERS_DISAGREE: &str = "its members disagree";
+
+fn headline(why: &str) -> String {
+    match why.starts_with(MEMBERS_DISAGREE) {
+        true => format!("THE CATALOG CANNOT BE USED: {why}"),
+        false => format!("THE CATALOG HAS BEEN LOST OR ROLLED BACK: {why}"),
+    }
 }
 
 impl CatalogError {

@@ -14,7 +14,7 @@ use serde::Serialize;
 use sheaf::{Job, Piece};
 use sheaf_coordinator::OpenCheckpoint;
 use sheaf_core::arrays::Contents;
-use sheaf_core::records::{KeptCheckpoint, Purpose};
+use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::retry::may_pass;
 use sheaf_core::{ByteRange, Checkpoint, FileName, SheafError, Status};
 use sheaf_fs::CheckedFile;
@@ -128,8 +128,7 @@ impl Args {
     }
 
     fn find(&self, client: &CommandClient, wanted: Option<Checkpoint>) -> Result<KeptCheckpoint> {
-        let file = client.runtime.block_on(client.store.file_to_read(&self.file))?;
-        Ok(file.begin(&self.file, Purpose::Load(wanted))?.remove(0))
+        Ok(client.runtime.block_on(client.store.checkpoint(&self.file, wanted))?)
     }
 
     /// Holds the `wanted` checkpoint, or else the one that is the newest by now.
@@ -154,8 +153,7 @@ impl Args {
         client: &CommandClient,
         kept: &KeptCheckpoint,
     ) -> Result<(), SheafError> {
-        let file = client.store.file_to_read(&self.file).await?;
-        if file.begin(&self.file, Purpose::Load(Some(kept.number)))?[0].attempt == kept.attempt {
+        if client.store.checkpoint(&self.file, Some(kept.number)).await?.attempt == kept.attempt {
             return Ok(());
         }
         Err(Status::Conflict.because(format!("{} was replaced while it was read", self.file)))

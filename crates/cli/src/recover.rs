@@ -39,8 +39,8 @@ impl Recover {
         let given_up = self.without.into_iter().map(ServerId).collect();
         let RecoveryReport { source, missing } =
             client.runtime.block_on(client.store.recover(&given_up))?;
-        let files = client.runtime.block_on(client.store.files())?;
-        let checkpoints: usize = files.values().map(|file| file.checkpoints.len()).sum();
+        let files = client.runtime.block_on(client.store.recovered_files())?;
+        let checkpoints: usize = files.iter().map(|file| file.checkpoints.len()).sum();
         let healths = client.runtime.block_on(client.store.server_health());
         let set_aside = source.is_some() || healths.values().any(|health| health.has_set_aside);
         drop(spinner);

@@ -34,8 +34,6 @@ pub struct Attempt<'a> {
     pub yielding: Option<&'a AtomicBool>,
     /// Whether the catalog has opened the attempt.
     pub is_open: bool,
-    /// On servers, the highest number of its file when it was opened.
-    pub newest: Checkpoint,
     /// Whether it is a load that only finds its checkpoint, for a later call to read.
     pub only_finds: bool,
     /// Whether it may need any bytes of the checkpoint that it follows.
@@ -99,7 +97,6 @@ impl<'a> Attempt<'a> {
             id,
             silence,
             is_open,
-            newest: Checkpoint(0),
             only_finds: false,
             may_inherit: true,
             policy,

@@ -31,7 +31,6 @@ impl Attempt<'_> {
     ) -> Result<Vec<KeptCheckpoint>, SheafError> {
         let Opened { holds, policy, mut record } = self.open_with_quorum(file, purpose).await?;
         self.is_open = true;
-        self.newest = record.highest_number();
         if matches!(purpose, Purpose::Load(_)) {
             self.retry.note_only_reads();
         }
@@ -46,10 +45,12 @@ impl Attempt<'_> {
         self.policy = policy.ok_or_else(unset)?;
         record.settle_keep(self.context.cluster.asked_keep, self.policy.keep);
         self.file_policy = record.policy;
-        if let Some(warning) = self.policy.ignored_parity(&self.context.cluster) {
+        let cluster = &self.context.cluster;
+        let warnings = [self.policy.ignored_parity(cluster), cluster.ignored_encrypt()];
+        if warnings.iter().any(Option::is_some) {
             // Once in a process, and not at every call.
             static WARNED: Once = Once::new();
-            WARNED.call_once(|| tracing::warn!("{warning}"));
+            WARNED.call_once(|| warnings.iter().flatten().for_each(|it| tracing::warn!("{it}")));
         }
         Ok(holds)
     }

@@ -14,17 +14,19 @@
 //! - Recovery copies one server's records back into the catalog, in a new generation. A server
 //!   gives up its own history only for a later generation that is verified, and not if a quorum
 //!   shares that history: replaced hosts can verify an old catalog among themselves. So can old disks,
-//!   so only a recovery makes it give up a change that it knows to have been durable.
+//!   so only a later recovery makes it give up a change that it knows to have been durable.
 //! - A server that has objects and no copy is never new. No empty catalog is verified against it.
 //!   If more servers are like it than parity covers, nothing shows that a catalog is the newest, so
 //!   they set their objects aside before they follow one.
 //! - So does every server after a recovery, and one whose disk may be a backup.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use crate::ancestry::Ancestry;
+use crate::aside_mark::AsideMark;
 use crate::codec::{at_most, checked};
 use crate::quorum::Copies;
 use crate::roster::Roster;
@@ -46,6 +48,13 @@ pub struct LogPosition {
     pub index: u64,
     /// The nonce of the last change.
     pub nonce: u64,
+}
+
+impl fmt::Display for LogPosition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { generation, index, nonce } = self;
+        write!(formatter, "change {index} ({nonce:016x}) of generation {generation}")
+    }
 }
 
 /// The generation to begin at `date`, if `newest` is the latest that a quorum knows of.
@@ -80,6 +89,9 @@ pub struct Policy {
     pub tenures: BTreeMap<ServerId, Boot>,
     /// The tenures of hosts that the operator has given up, by [recovering](Self::restore_number) on others.
     pub abandoned: BTreeSet<Boot>,
+    /// How often a server's objects have been lost with it: it came back without its folder, or left
+    /// the list without answering. An [open attempt](crate::records::OpenAttempt::losses_before) goes by this.
+    pub losses: u64,
 }
 
 checked! {
@@ -104,12 +116,14 @@ impl Policy {
             boots: BTreeMap::new(),
             tenures: BTreeMap::new(),
             abandoned: BTreeSet::new(),
+            losses: 0,
         }
     }
 
-    /// What to tell an operator about each setting of a cluster `file` that this policy overrides.
+    /// What to tell an operator about each setting of a cluster `file` that has no effect.
     pub fn ignored_settings(&self, file: &Cluster) -> Vec<String> {
-        self.ignored_parity(file).into_iter().chain(self.ignored_keep(file)).collect()
+        let notices = [self.ignored_parity(file), self.ignored_keep(file), file.ignored_encrypt()];
+        notices.into_iter().flatten().collect()
     }
 
     /// What to tell an operator whose cluster `file` has another parity.
@@ -150,9 +164,8 @@ pub struct Head {
     pub verified: Option<u64>,
     /// A random number that each recovery draws, or zero before the first.
     pub recovery: u64,
-    /// A random number that `sheaf recover` draws whenever it changes anything, even if it rebuilds
-    /// nothing. A server whose copy has another sets all that it has aside.
-    pub aside_mark: u64,
+    /// What `sheaf recover` has left when it last changed anything, even if it rebuilt nothing.
+    pub aside_mark: AsideMark,
     /// That of all the records of files. A catalog from an earlier build lacks it at first.
     pub tally: Option<Tally>,
     /// The size of all the records of runs, as a [`Tally`] counts it. It too may be lacking at first.
@@ -313,7 +326,7 @@ pub struct Changes {
     /// The policy in the new state.
     pub policy: Option<Policy>,
     /// The [`Head::aside_mark`] in the new state.
-    pub aside_mark: u64,
+    pub aside_mark: AsideMark,
     /// The [`Head::copied`] in the new state.
     pub copied: u64,
     /// Each record that changed, as the catalog stores it, or `None` if it was removed.

@@ -4,6 +4,7 @@
 
 pub mod ancestry;
 pub mod arrays;
+pub mod aside_mark;
 pub mod band;
 pub mod catalog_log;
 pub mod cluster;

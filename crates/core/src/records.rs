@@ -154,6 +154,8 @@ pub struct OpenAttempt {
     pub renewals: u64,
     /// The incarnation of the catalog in which it was opened, or last renewed by its opener.
     pub renewed_in: u64,
+    /// The cluster's [losses](crate::catalog_log::Policy::losses) when it was opened.
+    pub losses_before: u64,
 }
 
 /// Which server does the cluster's maintenance. This is only a hint: two at once do no harm.

@@ -99,6 +99,7 @@ pub fn open_attempt(run: u64, purpose: Purpose, holds: &[KeptCheckpoint]) -> Ope
         lease: Duration::from_secs(30),
         renewals: 0,
         renewed_in: 0,
+        losses_before: 0,
     }
 }
 

@@ -44,7 +44,7 @@ impl CommandClient {
         Ok(self.runtime.block_on(self.store.file(name))?)
     }
 
-    /// A warning for each setting of the cluster file that the catalog overrides. There are none if
+    /// A warning for each setting of the cluster file that has no effect. There are none if
     /// the catalog does not answer.
     pub async fn ignored_settings(&self) -> Vec<String> {
         let cluster = &self.site.cluster;

@@ -54,7 +54,7 @@ impl Server {
     ) -> Result<Option<Reason>, ServerError> {
         let theirs = &update.changes;
         // Whatever its own copy names: its objects may belong to a save that only another copy has.
-        if theirs.aside_mark != self.copy.files.lock().await.aside_mark {
+        if theirs.aside_mark.nonce != self.copy.files.lock().await.aside_mark.nonce {
             return Ok(Some(Reason::Recovered));
         }
         let position = self.copy.position();

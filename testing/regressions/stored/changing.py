@@ -38,3 +38,7 @@ def hang(file):
 
 def until_whole(cluster):
     require(eventually(lambda: cluster.status()["degraded_bytes"] == 0, 90), "the cluster stays degraded")
+
+
+def has_exposed_writes(cluster):
+    return "open for writing" in cluster.status().get("degraded_unknown", "")

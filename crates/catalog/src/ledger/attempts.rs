@@ -9,7 +9,7 @@ use sheaf_core::records::{File, KeptCheckpoint, OpenAttempt, Purpose};
 use sheaf_core::{AttemptId, Epoch, FileName, SheafError, Status, timeouts};
 
 use super::Ledger;
-use super::transaction::Transaction;
+use super::transaction::{Denial, Transaction};
 use crate::CatalogError;
 use crate::keys::{Key, keys_of};
 
@@ -53,12 +53,15 @@ impl Ledger {
             }
             let record = transaction.get(&Key::file(file))?.unwrap_or_default();
             let policy = transaction.head()?.policy;
+            // Also if the attempt is open already: an earlier try may have found no quorum.
+            if let Purpose::Load(number) = purpose {
+                transaction.denial = Denial::of(file, &record, number);
+            }
             if let Some(open) = transaction.attempt(id)? {
                 transaction.needs = Some(needs);
                 return Ok(Ok(Opened { holds: open.holds, policy, record }));
             }
             let holds = record.begin(file, purpose);
-            transaction.denies_checkpoint = matches!(purpose, Purpose::Load(_)) && holds.is_err();
             if let Ok(holds) = holds.clone() {
                 let open = OpenAttempt {
                     id,
@@ -69,6 +72,7 @@ impl Ledger {
                     lease,
                     renewals: 0,
                     renewed_in: transaction.era()?,
+                    losses_before: policy.as_ref().map_or(0, |policy| policy.losses),
                 };
                 transaction.put(&Key::open(id.run), &open);
                 transaction.needs = Some(needs);
@@ -171,6 +175,7 @@ impl Ledger {
                 lease,
                 renewals: 0,
                 renewed_in: transaction.era()?,
+                losses_before: transaction.head()?.policy.map_or(0, |policy| policy.losses),
             };
             transaction.put(&Key::open(id.run), &open);
             Ok(())

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sheaf_core::catalog_log::{Head, LogEntry, LogPosition};
+use sheaf_core::catalog_log::{Head, LogEntry};
 use sheaf_core::quorum::Copies;
 use sheaf_core::{SheafError, timeouts};
 use sheaf_format::{Stored, checked};
@@ -13,7 +13,7 @@ use sheaf_net::Backoff;
 
 use super::claim::{Claim, Contender};
 use super::retry::key_was_changed;
-use super::transaction::Transaction;
+use super::transaction::{Denial, Transaction};
 use super::{Ledger, damage};
 use crate::keys::{FILES, Key};
 use crate::{CatalogError, Selector, Swap, Version};
@@ -24,8 +24,7 @@ pub(super) struct Unconfirmed {
     /// The keys that the rule has written.
     pub written: Vec<String>,
     pub needs: Copies,
-    /// See [`Transaction::denies_checkpoint`].
-    pub denies_checkpoint: bool,
+    pub denial: Denial,
 }
 
 fn record_of(claim: Claim) -> LogEntry {
@@ -142,7 +141,7 @@ impl Ledger {
                 self.append(&mut transaction, &mut head, entry);
                 guarded.push(Key::head().into());
             }
-            let Transaction { incarnation, denies_checkpoint, .. } = transaction;
+            let Transaction { incarnation, denial, .. } = transaction;
             let is_verified = head.verified == Some(incarnation);
             let swap = transaction.into_swap(&guarded);
             // The servers' copying would show this too, but by then the change has been made.
@@ -164,7 +163,7 @@ impl Ledger {
             if swap.write.is_empty() || self.catalog.swap(&swap).await? {
                 return Ok((
                     result,
-                    needs.map(|needs| Unconfirmed { head, written, needs, denies_checkpoint }),
+                    needs.map(|needs| Unconfirmed { head, written, needs, denial }),
                 ));
             }
             let took = self.host.now().saturating_sub(began);
@@ -230,20 +229,6 @@ impl Ledger {
         rule: impl Fn(&mut Transaction) -> Result<T, CatalogError>,
     ) -> T {
         self.retry_forever(|| self.try_change(keys, &rule)).await
-    }
-
-    /// The last state of the catalog that this process has seen become durable.
-    pub fn seen_durable(&self) -> LogPosition {
-        *self.seen_durable.lock()
-    }
-
-    /// Whether the servers follow a catalog that lacks a state which was `durable`, as after a restore.
-    pub async fn has_lost(&self, durable: LogPosition) -> Result<bool, SheafError> {
-        self.change_or_refuse(&Key::log_at(&[durable]), |transaction| {
-            transaction.needs = Some(Copies::Quorum);
-            Ok(Ok(!transaction.includes(durable)?))
-        })
-        .await
     }
 
     /// The same ledger, for an attempt that first `lacked` something so long ago. It gives up on a quorum

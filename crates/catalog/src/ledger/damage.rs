@@ -10,6 +10,7 @@ use sheaf_core::tally::Tally;
 use sheaf_format::{FormatError, Stored, checked};
 
 use super::Ledger;
+use crate::error::MEMBERS_DISAGREE;
 use crate::keys::{FILES, Key};
 use crate::{CatalogError, Item, Selector, agreement};
 
@@ -53,11 +54,15 @@ impl Ledger {
     pub(super) async fn find_lost_record(&self) -> Result<Option<String>, CatalogError> {
         let compared = [Key::head().into(), Key::all_files(), Key::all_runs()];
         let answers = self.catalog.read_from_each(&compared).await?;
-        if answers.iter().any(|items| check_tally(items).is_err()) {
-            return Ok(Some("a member has lost the record of some file".into()));
+        let lacking = answers.iter().filter(|items| check_tally(items).is_err()).count();
+        if lacking > 0 {
+            return Ok(Some(match lacking < answers.len() {
+                true => format!("{MEMBERS_DISAGREE} on the record of some file"),
+                false => "it lacks the record of some file".into(),
+            }));
         }
         let is_split = answers.iter().any(|one| answers.iter().any(|other| differ(one, other)));
-        Ok(is_split.then(|| "its members disagree on the version of some record".into()))
+        Ok(is_split.then(|| format!("{MEMBERS_DISAGREE} on the version of some record")))
     }
 
     /// Fails while the members of this `incarnation` differ in the head. Only some of them would

@@ -17,7 +17,7 @@ use sheaf_core::{AttemptId, FileName, Outcome, RunId, SheafError};
 
 use super::Ledger;
 use super::outcomes::{interrupted, rule_out_lost_commit};
-use super::transaction::Transaction;
+use super::transaction::{Denial, Transaction};
 use crate::keys::{Key, keys_of};
 use crate::{CatalogError, Selector};
 
@@ -61,13 +61,14 @@ impl Ledger {
             if transaction.attempt(owner)?.is_none() {
                 return Ok(Err(given_up(owner)));
             }
+            let real = transaction.get(&Key::file(start.real))?.unwrap_or_default();
+            // Also if the draft was made before: an earlier try may have found no quorum.
+            transaction.denial = Denial::of(start.real, &real, None);
             for id in [shared, owner.run] {
                 if let Some(made_before) = record_of(transaction, id)?.revision(id, owner.run) {
                     return Ok(Ok(made_before));
                 }
             }
-            let real = transaction.get(&Key::file(start.real))?.unwrap_or_default();
-            transaction.denies_checkpoint = real.checkpoints.is_empty();
             let mut found = record_of(transaction, shared)?;
             if checks_members {
                 end_unless_all_open(transaction, &mut found)?;
@@ -192,8 +193,13 @@ impl Ledger {
             let found = transaction.get(&Key::file(real))?.unwrap_or_default();
             Ok(own.follow((job, &record_of(transaction, job.id)?), (real, &found), writers))
         };
-        let rule =
-            |transaction: &mut Transaction, own: &mut File| follow(transaction, own).map(drop);
+        let rule = |transaction: &mut Transaction, own: &mut File| {
+            // Such a program has asked for the newest version.
+            if writers == Writers::AnyJob {
+                transaction.denial = Denial::OfLater;
+            }
+            follow(transaction, own).map(drop)
+        };
         // A refusal has changed nothing, so the rule gives it again.
         let answer = |transaction: &Transaction, own: &File, newest| {
             Ok(follow(transaction, &mut own.clone())?.map(|()| newest))

@@ -7,17 +7,28 @@ use sheaf_core::records::File;
 use sheaf_core::{Checkpoint, FileName, SheafError};
 
 use super::Ledger;
+use super::transaction::Denial;
 use crate::CatalogError;
 use crate::keys::{Key, file_of};
 
 impl Ledger {
-    /// A file's record, which is empty if there is no such file.
+    /// A file's record, which is empty if there is no such file. Its last checkpoint is the newest.
     pub async fn file(&self, name: &FileName) -> Result<File, CatalogError> {
+        self.file_with(name, None).await
+    }
+
+    /// As [`Self::file`], for a caller that wants only the checkpoint `number`, if that is given. If the
+    /// file has that one, no quorum is needed, and the record may lack later ones.
+    pub async fn file_with(
+        &self,
+        name: &FileName,
+        number: Option<Checkpoint>,
+    ) -> Result<File, CatalogError> {
         self.try_change(&[Key::file(name).into()], |transaction| {
             transaction.needs = Some(Copies::Quorum);
-            let file = transaction.get(&Key::file(name))?;
-            transaction.denies_checkpoint = file.is_none();
-            Ok(file.unwrap_or_default())
+            let file = transaction.get(&Key::file(name))?.unwrap_or_default();
+            transaction.denial = Denial::of(name, &file, number);
+            Ok(file)
         })
         .await
     }

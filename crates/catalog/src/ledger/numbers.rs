@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use sheaf_core::aside_mark::AsideMark;
 use sheaf_core::catalog_log::{Head, LogPosition, Policy};
 use sheaf_core::numbers::{Identity, Standing};
 use sheaf_core::quorum::Copies;
@@ -101,7 +102,7 @@ impl Ledger {
     }
 
     /// Checks that the catalog has a change which `server` knows to have been `durable`, unless it has
-    /// been recovered since it had this `aside_mark`.
+    /// had a later recovery than the one that left this `aside_mark`.
     ///
     /// # Errors
     /// If it lacks the change. It is then marked as outdated.
@@ -109,11 +110,11 @@ impl Ledger {
         &self,
         durable: LogPosition,
         server: ServerId,
-        aside_mark: u64,
+        aside_mark: AsideMark,
     ) -> Result<(), CatalogError> {
         let rule = |transaction: &mut Transaction| {
             let head = transaction.head()?;
-            if head.aside_mark != aside_mark || transaction.includes(durable)? {
+            if head.aside_mark.is_later_than(aside_mark) || transaction.includes(durable)? {
                 return Ok(Ok(()));
             }
             let why = format!(

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use sheaf_core::aside_mark::AsideMark;
 use sheaf_core::catalog_log::{Head, History, LogEntry, LogPosition, Policy, generation_after};
 use sheaf_format::checked;
 
@@ -158,12 +159,14 @@ impl Recovery<'_> {
     }
 
     /// Continues the copy's `history` in a generation after `newest`, and puts the catalog back in
-    /// use. `incarnation` is the one in which the recovery began.
+    /// use. `incarnation` is the one in which the recovery began. `latest_mark` is the highest
+    /// [order](AsideMark::order) that a server has.
     pub async fn finish(
         &self,
         history: &History,
         policy: Option<Policy>,
         newest: u64,
+        latest_mark: u64,
         incarnation: u64,
     ) -> Result<(), CatalogError> {
         let generation = generation_after(newest, self.ledger.host.date());
@@ -171,6 +174,8 @@ impl Recovery<'_> {
         let trimmed = history.index - history.nonces.len() as u64;
         let recovery = self.ledger.host.random();
         let restored = self.ledger.read(&[Key::all_files(), Key::all_runs()]).await?;
+        let latest_mark = latest_mark.max(restored.head()?.aside_mark.order);
+        let aside_mark = AsideMark::after(latest_mark, self.ledger.host.date(), recovery);
         self.step(|transaction| {
             for LogPosition { index, nonce, .. } in history.changes() {
                 transaction.put(&Key::log(index), &LogEntry { nonce, ..LogEntry::default() });
@@ -180,7 +185,7 @@ impl Recovery<'_> {
             head.ancestry.clone_from(&history.ancestry);
             head.ancestry.leave(history.position());
             head.recovery = recovery;
-            head.aside_mark = recovery;
+            head.aside_mark = aside_mark;
             head.tally = Some(restored.tally_of_files());
             head.run_bytes = Some(restored.run_bytes());
             // The prefix stands for every file: none may be shown before this change is durable.

@@ -10,8 +10,8 @@
 //! which lets none rest on a change to a file unless that change is durable.
 //!
 //! It may also have been replaced by another while it ran on. Only servers can tell, so nothing is
-//! said about a file unless one answers, and no checkpoint is denied unless a quorum
-//! answers or still follows the catalog.
+//! said about a file unless one answers, and no checkpoint is denied, or named as the newest,
+//! unless a quorum answers or still follows the catalog.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -21,20 +21,38 @@ use async_trait::async_trait;
 use sheaf_core::catalog_log::{Head, KEPT_CHANGES, LogEntry, LogPosition, Policy, Replication};
 use sheaf_core::message::server::Replicate;
 use sheaf_core::quorum::Copies;
-use sheaf_core::timeouts;
+use sheaf_core::{ServerId, timeouts};
 use sheaf_net::InjectedBug;
 
 use super::Ledger;
 use super::change::Unconfirmed;
-use super::transaction::Transaction;
+use super::transaction::{Denial, Transaction};
 use crate::keys::{FILES, Key, file_of};
 use crate::{CatalogError, Selector};
 
 /// How often a caller that reaches too few servers asks whether the catalog knows of more copies.
 const POLLS: u32 = 8;
 
-/// A mere restart begins a new generation too, if some server does not answer at that moment.
-const NEW_GENERATION: &str = "it was restarted, restored or recovered just now";
+/// The error for a catalog whose log, which ends at `now`, has not come through the state that was `read`.
+///
+/// It names no cause. A restore leads to this, but so does a mere restart while some server is silent.
+fn moved_on(read: LogPosition, now: LogPosition) -> CatalogError {
+    CatalogError::Unreachable(format!(
+        "its log was at {read} when this call read it, and is at {now}, which does not follow from \
+         that. Try again"
+    ))
+}
+
+/// Whether these `witnesses` would have exposed a catalog whose `denial` is wrong.
+fn are_enough(policy: &Policy, witnesses: &BTreeSet<ServerId>, denial: Denial) -> bool {
+    let is_quorum = || policy.quorums().copies(witnesses) > Copies::Few;
+    match denial {
+        Denial::Nothing => true,
+        // An operator who has given up a quorum has done so in order to read what the others have.
+        Denial::OfLater => is_quorum() || policy.has_given_up_all_but(witnesses),
+        Denial::OfWanted => is_quorum(),
+    }
+}
 
 /// The servers that keep copies of the catalog.
 #[async_trait]
@@ -73,7 +91,7 @@ impl Ledger {
         state: Unconfirmed,
         read: &[Selector],
     ) -> Result<(), CatalogError> {
-        let Unconfirmed { head, written, needs, denies_checkpoint } = state;
+        let Unconfirmed { head, written, needs, denial } = state;
         let has_changed_file = written.iter().any(|key| file_of(key).is_some());
         let replication = self.replicate(&head, written, needs).await?;
         let is_tiny = head.policy.as_ref().is_some_and(Policy::reads_with_fewer_than_it_commits);
@@ -85,10 +103,9 @@ impl Ledger {
             (Copies::Quorum, Copies::Few | Copies::Quorum) => {
                 let witnesses = replication.witnesses();
                 self.require_durable_files(head.position, read, !witnesses.is_empty()).await?;
-                let are_few = |it: Policy| it.quorums().copies(&witnesses) == Copies::Few;
-                match denies_checkpoint && head.policy.is_some_and(are_few) {
-                    true => self.require_followers().await,
-                    false => Ok(()),
+                match head.policy.is_none_or(|policy| are_enough(&policy, &witnesses, denial)) {
+                    true => Ok(()),
+                    false => self.require_followers().await,
                 }
             }
             _ => Ok(()),
@@ -164,7 +181,7 @@ impl Ledger {
         let positions = Vec::from_iter(replication.others.values().copied().chain([ours]));
         let found = self.read_if_current(&Key::log_at(&positions)).await?;
         if found.head()?.position.generation != ours.generation || !found.continues(ours)? {
-            return Err(CatalogError::Unreachable(NEW_GENERATION.into()));
+            return Err(moved_on(ours, found.head()?.position));
         }
         let (head, mut objectors) = (found.head()?, BTreeSet::new());
         for (server, position) in &replication.others {
@@ -209,7 +226,7 @@ impl Ledger {
         }
         let found = self.read_if_current(&[Key::all_log()]).await?;
         if !found.has_passed(ours)? {
-            return Err(CatalogError::Unreachable(NEW_GENERATION.into()));
+            return Err(moved_on(ours, found.head()?.position));
         }
         let is_at_stake = |key: &String| key == FILES || was_read(key);
         for index in found.head()?.copied + 1..=ours.index {

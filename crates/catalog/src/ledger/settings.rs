@@ -55,10 +55,16 @@ impl Ledger {
             return Ok(());
         }
         let mut answers = ask_servers().await;
+        let staying = BTreeSet::from_iter(wanted.servers());
+        let is_lost = |server| !staying.contains(&server) && !answers.contains_key(&server);
+        let lost = policy.roster.servers().filter(|server| is_lost(*server)).count() as u64;
         answers.retain(|id, it| it.listed == *wanted && policy.counts_on(*id, &it.identity));
         let in_favour = answers.keys().chain(given_up).copied().collect();
-        let begin =
-            |now: Option<Policy>| now.map(|now| now.changed_to(wanted, &in_favour).unwrap_or(now));
+        let with_losses =
+            |joint: Policy| Policy { losses: joint.losses.saturating_add(lost), ..joint };
+        let begin = |now: Option<Policy>| {
+            now.map(|now| now.changed_to(wanted, &in_favour).map_or(now, with_losses))
+        };
         match self.change_policy(begin).await? {
             Some(joint) => self.finish_roster_change(&joint).await,
             None => Ok(()),

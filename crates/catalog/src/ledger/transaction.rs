@@ -6,7 +6,7 @@ use sheaf_core::catalog_log::{Head, LogEntry, LogPosition};
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, KeptCheckpoint, OpenAttempt, Purpose, Run, RunOutcomes};
 use sheaf_core::tally::{RecordSize, Tally, record_bytes};
-use sheaf_core::{AttemptId, FileName, Outcome, RunId};
+use sheaf_core::{AttemptId, Checkpoint, FileName, Outcome, RunId};
 use sheaf_format::{Stored, checked, version_of};
 
 use super::damage::{tally_of, value_of};
@@ -33,8 +33,31 @@ pub(super) struct Transaction {
     pub may_have_committed: bool,
     /// Whether the result rests on the absence of a run's record, which needs a quorum.
     pub misses_run: bool,
-    /// Whether the result says that a checkpoint is not there, from which a model may start afresh.
-    pub denies_checkpoint: bool,
+    /// Which checkpoints the result says are not there.
+    pub denial: Denial,
+}
+
+/// What an answer says is not there. A catalog that was replaced while it ran could be wrong about that.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Denial {
+    /// It only gives a checkpoint that was asked for by its number, or says nothing of checkpoints.
+    Nothing,
+    /// It names the newest checkpoint, from which a model may restart.
+    OfLater,
+    /// It says that the wanted checkpoint is missing, so that a model may start afresh.
+    OfWanted,
+}
+
+impl Denial {
+    /// That of an answer from `record`, to a caller that wants the checkpoint `number`, or else the newest.
+    pub fn of(name: &FileName, record: &File, number: Option<Checkpoint>) -> Self {
+        let is_wanted = |kept: &KeptCheckpoint| number.is_none_or(|it| it == kept.number);
+        if !record.checkpoints.iter().any(is_wanted) {
+            return Self::OfWanted;
+        }
+        // A draft is only what its own open has found or written.
+        if number.is_some() || name.draft_owner().is_some() { Self::Nothing } else { Self::OfLater }
+    }
 }
 
 fn unreadable(key: &str) -> CatalogError {
@@ -66,7 +89,7 @@ impl Transaction {
             needs: None,
             may_have_committed: false,
             misses_run: false,
-            denies_checkpoint: false,
+            denial: Denial::Nothing,
         }
     }
 

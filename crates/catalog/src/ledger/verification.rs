@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use sheaf_core::aside_mark::AsideMark;
 use sheaf_core::catalog_log::{Head, LogPosition, Policy, generation_after};
 use sheaf_core::message::server::CopyPosition;
 use sheaf_core::quorum::Copies;
@@ -91,21 +92,31 @@ impl Ledger {
 
     /// Verifies an `incarnation` for a recovery that has checked it, but has not heard all servers.
     /// Unless it was verified already, the servers then set aside all that they have.
-    pub async fn mark_verified(&self, incarnation: u64) -> Result<(), CatalogError> {
+    /// `latest_mark` is the highest [order](AsideMark::order) that a server has.
+    pub async fn mark_verified(
+        &self,
+        incarnation: u64,
+        latest_mark: u64,
+    ) -> Result<(), CatalogError> {
         self.try_change(&[Key::head().into()], |transaction| {
             if transaction.head()?.verified == Some(incarnation) {
                 return Ok(());
             }
-            self.verify_for_operator(transaction, incarnation)
+            self.verify_for_operator(transaction, incarnation, latest_mark)
         })
         .await
     }
 
     /// As [`Self::mark_verified`], for a recovery that gives servers up. That is a change in any case:
     /// what too few servers have may count as durable from then on.
-    pub async fn mark_given_up(&self, incarnation: u64) -> Result<(), CatalogError> {
-        let rule =
-            |transaction: &mut Transaction| self.verify_for_operator(transaction, incarnation);
+    pub async fn mark_given_up(
+        &self,
+        incarnation: u64,
+        latest_mark: u64,
+    ) -> Result<(), CatalogError> {
+        let rule = |transaction: &mut Transaction| {
+            self.verify_for_operator(transaction, incarnation, latest_mark)
+        };
         self.try_change(&[Key::head().into()], rule).await
     }
 
@@ -113,9 +124,12 @@ impl Ledger {
         &self,
         transaction: &mut Transaction,
         incarnation: u64,
+        latest_mark: u64,
     ) -> Result<(), CatalogError> {
+        let mut head = transaction.head()?;
+        let latest_mark = latest_mark.max(head.aside_mark.order);
         // In one swap, since a server may delete as soon as it finds the catalog verified.
-        let head = Head { aside_mark: self.host.random(), ..transaction.head()? };
+        head.aside_mark = AsideMark::after(latest_mark, self.host.date(), self.host.random());
         transaction.put(&Key::head(), &head);
         transaction.log();
         mark(transaction, incarnation, Some(0), self.host.date())

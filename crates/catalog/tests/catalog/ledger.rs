@@ -32,7 +32,7 @@ async fn open(
 
 async fn with_the_first_call_open(rig: &Rig) -> Ledger {
     let ledger = Ledger::new(&rig.host, Arc::new(MemoryCatalog::default()));
-    ledger.mark_verified(0).await.unwrap();
+    ledger.mark_verified(0, 0).await.unwrap();
     ledger.start_run("job", RUN, None).await.unwrap();
     open(&ledger, 1, Purpose::Save(Checkpoint(1))).await.unwrap();
     ledger
@@ -337,7 +337,7 @@ pub async fn a_damaged_record_is_never_believed_and_a_recovery_replaces_it(rig: 
 
         let recovery = ledger.begin_recovery().await.unwrap();
         recovery.clear().await.unwrap();
-        recovery.finish(&Default::default(), None, 0, 0).await.unwrap();
+        recovery.finish(&Default::default(), None, 0, 0, 0).await.unwrap();
         assert_eq!(ledger.is_current("test", 0, &[]).await, Ok(true));
     }
 }
@@ -352,6 +352,6 @@ pub async fn a_missing_run_is_lost_only_once_the_servers_confirm_the_catalog(rig
     for _ in 0..2 {
         cut_off.give_up(id, "a rank died").await.unwrap_err();
     }
-    ledger.mark_verified(0).await.unwrap();
+    ledger.mark_verified(0, 0).await.unwrap();
     assert!(cut_off.give_up(id, "a rank died").await.unwrap().lost.is_some());
 }

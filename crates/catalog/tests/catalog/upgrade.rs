@@ -49,7 +49,7 @@ async fn old_records(rig: &Rig, runs: u64) -> Swap {
     let catalog = Arc::new(MemoryCatalog::default());
     let ledger = Ledger::new(&rig.host, catalog.clone());
     ledger.change_policy(|_| Some(Policy::of(&cluster(4, 0)))).await.unwrap();
-    ledger.mark_verified(0).await.unwrap();
+    ledger.mark_verified(0, 0).await.unwrap();
     for run in 1..=runs {
         ledger.start_run("job", RunId(run), None).await.unwrap();
     }
@@ -160,7 +160,7 @@ pub async fn a_recovery_gives_old_records_their_checksums(rig: &Rig) {
     let recovery = ledger.begin_recovery().await.unwrap();
     recovery.clear().await.unwrap();
     recovery.restore(&Vec::from_iter(copy)).await.unwrap();
-    recovery.finish(&Default::default(), None, 0, 0).await.unwrap();
+    recovery.finish(&Default::default(), None, 0, 0, 0).await.unwrap();
     let items = everything(&*catalog).await;
     assert!(items.iter().any(|item| item.key.starts_with("runs/")));
     assert!(!items.iter().any(|item| checked::is_bare(&item.value)));

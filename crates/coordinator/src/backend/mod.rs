@@ -222,6 +222,16 @@ pub trait Backend: Drafts + Readers {
     /// A file's record, which is empty if there is no such file.
     async fn file(&self, context: &Context, name: &FileName) -> Result<File, SheafError>;
 
+    /// As [`Self::file`], for a caller that wants only the checkpoint `number`. It may lack later ones.
+    async fn file_with(
+        &self,
+        context: &Context,
+        name: &FileName,
+        _number: Checkpoint,
+    ) -> Result<File, SheafError> {
+        self.file(context, name).await
+    }
+
     /// Removes a file, or only its checkpoints `after` one that is kept, and frees their space.
     /// It removes nothing that was saved after the file was `seen`, which is now if that is not given.
     async fn remove(

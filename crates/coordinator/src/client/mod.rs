@@ -7,6 +7,7 @@ mod draft;
 mod draft_access;
 mod draft_segment;
 mod enrolment;
+mod exposed_writes;
 mod extents;
 mod following;
 mod open_checkpoint;
@@ -114,6 +115,23 @@ impl StoreClient {
             self.context.backend.refuse_unimported(&self.context, name).await?;
         }
         Ok(file)
+    }
+
+    /// The checkpoint of a file that has this `number`, or else the newest. On servers, only the newest
+    /// needs a quorum.
+    pub async fn checkpoint(
+        &self,
+        name: &FileName,
+        number: Option<Checkpoint>,
+    ) -> Result<KeptCheckpoint, SheafError> {
+        let file = match number {
+            Some(number) => self.context.backend.file_with(&self.context, name, number).await?,
+            None => self.file(name).await?,
+        };
+        if file == File::default() {
+            self.context.backend.refuse_unimported(&self.context, name).await?;
+        }
+        Ok(file.begin(name, Purpose::Load(number))?.remove(0))
     }
 
     /// The one name of the file that a user has spelt as `given`. The other methods take only that.

@@ -199,7 +199,9 @@ impl HeldCheckpoint {
 
     /// The checkpoint as the catalog has it now, if it is still kept.
     async fn current_record(&self) -> Result<Option<KeptCheckpoint>, SheafError> {
-        let kept = self.client.up_to_date().await.file(&self.file).await?.checkpoints;
+        let context = self.client.up_to_date().await.context;
+        let number = self.checkpoint.number;
+        let kept = context.backend.file_with(&context, &self.file, number).await?.checkpoints;
         Ok(kept.into_iter().find(|checkpoint| checkpoint.attempt == self.checkpoint.attempt))
     }
 

@@ -66,7 +66,17 @@ mod tests {
     fn attempt(purpose: Purpose, renewals: u64) -> [OpenAttempt; 1] {
         let (id, file) = (AttemptId { run: RunId(1), call: Call(1) }, FileName::new("f").unwrap());
         let (holds, fenced) = Default::default();
-        [OpenAttempt { id, purpose, file, holds, fenced, lease: TICK * 3, renewals, renewed_in: 0 }]
+        [OpenAttempt {
+            id,
+            purpose,
+            file,
+            holds,
+            fenced,
+            lease: TICK * 3,
+            renewals,
+            renewed_in: 0,
+            losses_before: 0,
+        }]
     }
 
     fn look(ages: &mut LeaseAges, open: &[OpenAttempt], times: u32) -> bool {

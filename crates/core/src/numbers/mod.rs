@@ -98,6 +98,11 @@ impl Policy {
 
     /// Makes `process` the holder of the number `server`.
     pub fn give_number(&mut self, server: ServerId, process: &Identity) {
+        let has_folder =
+            !self.is_vacant(server) && self.standing(server, process) >= Standing::Moved;
+        if self.tenures.contains_key(&server) && !has_folder {
+            self.losses = self.losses.saturating_add(1);
+        }
         if self.is_vacant(server) || !self.counts_on(server, process) {
             self.tenures.insert(server, process.boot);
         }
@@ -118,6 +123,11 @@ impl Policy {
     pub fn has_given_up(&self, server: ServerId, other: &Self) -> bool {
         self.is_vacant(server)
             || other.tenures.get(&server).is_some_and(|tenure| self.abandoned.contains(tenure))
+    }
+
+    /// Whether every server in service that is not among those `left` has been given up, or has never run.
+    pub fn has_given_up_all_but(&self, left: &BTreeSet<ServerId>) -> bool {
+        self.quorums().servers().difference(left).all(|server| self.is_vacant(*server))
     }
 
     /// The right of `process` to the number `server`.

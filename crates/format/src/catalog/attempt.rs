@@ -42,6 +42,8 @@ pub struct OpenAttemptSchema {
     renewals: u64,
     #[prost(uint64, tag = 9)]
     renewed_in: u64,
+    #[prost(uint64, tag = 10)]
+    losses_before: u64,
 }
 
 impl Stored for OpenAttempt {
@@ -71,6 +73,7 @@ impl Stored for OpenAttempt {
             lease_nanoseconds: nanoseconds(self.lease),
             renewals: self.renewals,
             renewed_in: self.renewed_in,
+            losses_before: self.losses_before,
         }
     }
 
@@ -90,6 +93,7 @@ impl Stored for OpenAttempt {
             lease: Duration::from_nanos(open.lease_nanoseconds),
             renewals: open.renewals,
             renewed_in: open.renewed_in,
+            losses_before: open.losses_before,
         })
     }
 }

@@ -6,6 +6,7 @@ use prost::Message;
 use prost::bytes::Bytes;
 use prost::encoding::{WireType, encode_key, encode_varint};
 use sheaf_core::ancestry::{Ancestry, KEPT_GENERATIONS};
+use sheaf_core::aside_mark::AsideMark;
 use sheaf_core::catalog_log::{
     Changes, Head, History, KEPT_CHANGES, LogEntry, LogPosition, Policy,
 };
@@ -62,6 +63,8 @@ pub struct PolicySchema {
     addresses: Vec<u8>,
     #[prost(fixed64, repeated, tag = 7)]
     abandoned: Vec<u64>,
+    #[prost(uint64, tag = 8)]
+    losses: u64,
 }
 
 #[derive(Message)]
@@ -92,6 +95,7 @@ impl From<&Policy> for PolicySchema {
             former_roster: policy.former_roster.as_ref().map(Into::into),
             addresses: encode_list(addresses),
             abandoned: policy.abandoned.iter().map(|first| first.0).collect(),
+            losses: policy.losses,
         }
     }
 }
@@ -121,6 +125,7 @@ impl TryFrom<PolicySchema> for Policy {
             boots,
             tenures,
             abandoned: policy.abandoned.into_iter().map(Boot).collect(),
+            losses: policy.losses,
         })
     }
 }
@@ -198,6 +203,9 @@ pub struct HeadSchema {
     /// See [`flatten`].
     #[prost(uint64, repeated, tag = 11)]
     ancestry: Vec<u64>,
+    /// See [`AsideMark::from_stored`].
+    #[prost(uint64, tag = 12)]
+    aside_order: u64,
 }
 
 #[derive(Clone, Copy, Message)]
@@ -228,7 +236,8 @@ impl Stored for Head {
             copied: self.copied,
             verified: self.verified,
             recovery: self.recovery,
-            aside_mark: self.aside_mark,
+            aside_mark: self.aside_mark.nonce,
+            aside_order: self.aside_mark.stored_order(),
             run_bytes: self.run_bytes,
             tally: self.tally.map(|Tally { bytes, digest }| TallySchema { bytes, digest }),
             policy: self.policy.as_ref().map(Into::into),
@@ -249,7 +258,7 @@ impl Stored for Head {
             copied: head.copied,
             verified: head.verified,
             recovery: head.recovery,
-            aside_mark: head.aside_mark,
+            aside_mark: AsideMark::from_stored(head.aside_mark, head.aside_order),
             run_bytes: head.run_bytes,
             tally: head.tally.map(|TallySchema { bytes, digest }| Tally { bytes, digest }),
             policy,
@@ -316,6 +325,9 @@ pub struct CopyRecordSchema {
     ancestry: Vec<u64>,
     #[prost(uint64, tag = 10)]
     copied: u64,
+    /// See [`AsideMark::from_stored`].
+    #[prost(uint64, tag = 11)]
+    aside_order: u64,
 }
 
 impl CopyRecord {
@@ -327,6 +339,7 @@ impl CopyRecord {
         let aside_mark = std::mem::take(&mut schema.aside_mark);
         let ancestry = std::mem::take(&mut schema.ancestry);
         let copied = std::mem::take(&mut schema.copied);
+        let aside_order = std::mem::take(&mut schema.aside_order);
         let mut front = [prefix, &with_header::<Self>(self.least_version(), &schema)].concat();
         // A field is left out if it is empty.
         if !encoded.is_empty() {
@@ -334,9 +347,9 @@ impl CopyRecord {
             encode_varint(encoded.len() as u64, &mut front);
         }
         encoded.splice(..0, front);
-        encoded.extend(
-            CopyRecordSchema { aside_mark, ancestry, copied, ..Default::default() }.encode_to_vec(),
-        );
+        let back =
+            CopyRecordSchema { aside_mark, ancestry, copied, aside_order, ..Default::default() };
+        encoded.extend(back.encode_to_vec());
         encoded
     }
 }
@@ -367,7 +380,8 @@ impl Stored for CopyRecord {
             nonces: history.nonces.iter().copied().collect(),
             policy: policy.as_ref().map(Into::into),
             records: encode_list(records).into(),
-            aside_mark: *aside_mark,
+            aside_mark: aside_mark.nonce,
+            aside_order: aside_mark.stored_order(),
             copied: *copied,
             ancestry: flatten(&history.ancestry),
         }
@@ -385,6 +399,7 @@ impl Stored for CopyRecord {
             aside_mark,
             ancestry,
             copied,
+            aside_order,
         } = copy;
         let nonces = nonces[nonces.len().saturating_sub(KEPT_CHANGES)..].iter().copied().collect();
         let pair = |KeyValueSchema { key, value }| Ok((key, value));
@@ -397,7 +412,7 @@ impl Stored for CopyRecord {
                 ancestry: ancestry_of(&ancestry)?,
             })?,
             policy: optional(policy, "policy")?,
-            aside_mark,
+            aside_mark: AsideMark::from_stored(aside_mark, aside_order),
             copied,
             records: decode_list(&records, UNLIMITED, pair)?.into_iter().collect(),
         };

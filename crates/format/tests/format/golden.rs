@@ -7,6 +7,7 @@ use std::fmt::Debug;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
+use sheaf_core::aside_mark::AsideMark;
 use sheaf_core::catalog_log::{Changes, Head, History, LogEntry, LogPosition, Policy};
 use sheaf_core::folder::Format;
 use sheaf_core::records::{MaintenanceOwner, Purpose, Rendezvous};
@@ -152,6 +153,7 @@ impl Golden {
             boots: [].into(),
             tenures: [].into(),
             abandoned: [].into(),
+            losses: 0,
         });
         let outdated = Some("why".into());
         self.check_head(
@@ -159,7 +161,7 @@ impl Golden {
             Head {
                 ancestry: Default::default(),
                 recovery: 0,
-                aside_mark: 0,
+                aside_mark: AsideMark::default(),
                 tally: None,
                 run_bytes: None,
                 position,
@@ -187,8 +189,14 @@ impl Golden {
             ..History::default()
         };
         let records = [("files/f".into(), Some(vec![1, 2, 3])), ("runs/7".into(), None)].into();
-        let changes =
-            Changes { since: Some(position), history, policy, aside_mark: 0, copied: 0, records };
+        let changes = Changes {
+            since: Some(position),
+            history,
+            policy,
+            aside_mark: AsideMark::default(),
+            copied: 0,
+            records,
+        };
         self.check_addresses_and_aside_mark(changes.clone());
         let copy = CopyRecord { serial: 9, changes };
         let stored = self.read("copy-framed", &copy.frame(GEOMETRY.alignment));
@@ -205,14 +213,29 @@ impl Golden {
     fn check_addresses_and_aside_mark(&mut self, changes: Changes) {
         let addresses = [(ServerId(0), "s0:7400".into()), (ServerId(300), "[::1]:1".into())].into();
         let policy = changes.policy.clone().map(|policy| Policy { addresses, ..policy });
-        let aside_mark = u64::MAX - 7;
+        // These two files are of a version whose marks had no order.
+        let aside_mark = AsideMark { nonce: u64::MAX - 7, order: AsideMark::UNORDERED };
         let head = Head { policy: policy.clone(), aside_mark, ..Head::default() };
         self.check_head("head-with-addresses", head);
         let copy = CopyRecord { serial: 9, changes: Changes { policy, aside_mark, ..changes } };
         let framed = copy.frame(GEOMETRY.alignment);
         assert!(framed[CopyRecord::HEADER..].starts_with(&copy.encode()));
         self.check("copy-with-addresses", copy.clone());
-        self.check_boots(copy);
+        self.check_boots(copy.clone());
+        self.check_ordered_mark_and_losses(copy);
+    }
+
+    fn check_ordered_mark_and_losses(&mut self, mut copy: CopyRecord) {
+        copy.changes.aside_mark.order = 1_800_000_000;
+        copy.changes.policy.as_mut().unwrap().losses = 3;
+        let Changes { policy, aside_mark, .. } = copy.changes.clone();
+        self.check("head-with-ordered-mark", Head { policy, aside_mark, ..Head::default() });
+        let framed = copy.frame(GEOMETRY.alignment);
+        assert!(framed[CopyRecord::HEADER..].starts_with(&copy.encode()));
+        self.check("copy-with-ordered-mark", copy);
+        let mut open = samples::open_attempt(Purpose::Draft);
+        open.losses_before = 2;
+        self.check("attempt-after-losses", open);
     }
 
     fn check_boots(&mut self, mut copy: CopyRecord) {

@@ -198,6 +198,7 @@ pub fn open_attempt(purpose: Purpose) -> OpenAttempt {
         lease: Duration::new(20, 500),
         renewals: 9,
         renewed_in: u64::MAX - 2,
+        losses_before: 0,
     }
 }
 

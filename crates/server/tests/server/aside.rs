@@ -15,7 +15,7 @@ async fn listed(rig: &Rig) -> SetAside {
 
 /// Changes the catalog as `sheaf recover --without` does.
 async fn recover(rig: &Rig) {
-    rig.site.catalog.ledger(&rig.site.host).mark_given_up(0).await.unwrap();
+    rig.site.catalog.ledger(&rig.site.host).mark_given_up(0, 0).await.unwrap();
     rig.copy_a_change().await.unwrap();
 }
 

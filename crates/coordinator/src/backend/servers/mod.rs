@@ -236,7 +236,7 @@ impl Backend for OnServers {
     }
 
     async fn files(&self, context: &Context) -> Result<BTreeMap<FileName, File>, SheafError> {
-        let mut files = context.snapshot().await?.files;
+        let mut files = context.retry_catalog(|| context.ledger.files()).await?;
         files.retain(|name, _| name.draft_owner().is_none());
         Ok(files)
     }
@@ -247,6 +247,15 @@ impl Backend for OnServers {
 
     async fn file(&self, context: &Context, name: &FileName) -> Result<File, SheafError> {
         context.retry_catalog(|| context.ledger.file(name)).await
+    }
+
+    async fn file_with(
+        &self,
+        context: &Context,
+        name: &FileName,
+        number: Checkpoint,
+    ) -> Result<File, SheafError> {
+        context.retry_catalog(|| context.ledger.file_with(name, Some(number))).await
     }
 
     async fn remove(
