@@ -12,8 +12,9 @@ load = whole(24 * MiB, 4)
 folder = Folder(SHEAF_KEEP="2" if os.environ.get("CONTROL") else "1")
 saves(folder, load, "f", 1)
 trap = Trap(folder).on(FIRST_FILE, "hold", span=ALWAYS)
-# Only a save that reads its own files meets the stuck target.
-may_not_fire(FIRST_FILE)
+if os.environ.get("CONTROL"):
+    # Only a save that reads its own files meets the stuck target.
+    may_not_fire(FIRST_FILE)
 with Job(folder, patience=PATIENCE, **trap.env) as job:
     try:
         saved = job.save(load, "f", 2)

@@ -9,9 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "folder"))
-from trap import (
-    OK, SCRATCH, Cluster, Job, MiB, deal, eventually, layout, may_not_fire, mounted, name, require, require_root, run, shim, verdict,
-)
+from trap import OK, SCRATCH, Cluster, Job, MiB, deal, eventually, layout, mounted, name, require, require_root, run, shim, verdict
 
 require_root("have a network of its own")
 NEW_NETWORK = 0x40000000
@@ -24,8 +22,6 @@ STORED = SIZE * 9 // 8
 ROOM = 2 * STORED + 2 * STORED // SERVERS + 32 * MiB
 load = layout(deal(SIZE, 8192, RANKS), SIZE)
 paced, begun = SCRATCH / "paced", SCRATCH / "begun"
-# A build that reads nothing back meets no paced read.
-may_not_fire("paced_reads.c")
 
 with mounted("-t", "tmpfs", "-o", f"size={ROOM}", "tmpfs") as disk, ThreadPoolExecutor() as pool:
     cluster = Cluster(SERVERS, aggregators=0, flags=["--keep", 1], PACED_WHILE=str(paced), PACED_BEGUN=str(begun), PACED_MB_A_SECOND="0.5",
