@@ -1,0 +1,28 @@
+#!/usr/bin/python3
+"""Rows 19 and 83: servers that are restarted one at a time fail no call.
+
+Ten servers have the room that docs/deploy.md asks for. While a save is read back, one server is away for 5 s and returns with all its
+data, and then another. With CONTROL=1 only one is.
+"""
+import time
+
+from by_hand import CONTROL
+from guide_sized import PACED, READ_BEGUN, guide_sized_site, paced
+from kit import NAMES, OK, Job, MiB, deal, eventually, layout, require, verdict
+
+SIZE, RANKS, NODES = 320 * MiB, 8, 4
+load = layout(deal(SIZE, 16384, RANKS), SIZE)
+
+with guide_sized_site(SIZE, keep=1, **paced(2.5)) as site, Job(site.store, RANKS, NODES, patience=400) as job:
+    require(job.save(load, "f", 1).status == OK, "the first save failed")
+    job.call("fill", 2)
+    PACED.touch()
+    job.start("write", "f", 2)
+    require(eventually(READ_BEGUN.exists, 120), "the read-back did not begin")
+    for server in [2] if CONTROL else [2, 7]:
+        site.end_server(server)
+        time.sleep(5)
+        site.start_server(server)
+        time.sleep(2)
+    saved = job.finish()
+verdict(saved.status == OK, f"the save gives {NAMES[saved.status]} after {saved.seconds} s. {saved.error}")
