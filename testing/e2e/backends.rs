@@ -56,6 +56,10 @@ in_both_formats! {
         survivors_learn_that_a_rank_died_and_the_name_serves_again,
         other_launchers_variables_are_understood,
         a_crowded_node_stays_within_its_memory;
+    maps:
+        a_masked_mesh_restarts_on_another_map_and_every_reader_sees_its_fill_value,
+        a_cell_that_no_save_has_held_has_the_fill_value_and_any_other_is_inherited,
+        an_id_that_is_out_of_range_or_owned_twice_is_named_on_all_ranks;
     components:
         components_save_one_checkpoint_with_all_that_any_rank_lists,
         an_omitted_array_inherits_nothing_and_its_gaps_need_a_fill_value,
@@ -78,6 +82,12 @@ in_both_formats! {
         checkpoints_that_were_gone_back_over_were_never_committed,
         a_number_that_is_used_again_is_another_checkpoint,
         going_back_needs_a_checkpoint_that_is_kept;
+    pins:
+        a_pinned_checkpoint_neither_expires_nor_counts,
+        nobody_goes_back_past_a_pin_by_hand,
+        keep_every_pins_the_multiples_as_they_are_saved,
+        one_of_many_that_is_unpinned_expires,
+        one_checkpoint_is_removed_unless_it_is_the_newest;
     compression:
         compressed_saves_are_read_on_every_path,
         a_series_of_fields_is_restarted_on_either_grid;

@@ -120,7 +120,7 @@ fn an_empty_and_a_lagging_server_do_not_outvote_the_one_that_has_a_commit() {
     rig.revive(&[catalog, emptied, lagging]).unwrap();
     // Each of these is a change in the catalog, which would make its history the longest.
     for _ in 0..5 {
-        rig.share(1).in_threads(|settings| drop(Job::join_with(&settings).map(Job::leave)));
+        rig.share(1).in_threads(|settings| drop(Job::join_with(&settings).and_then(Job::leave)));
     }
     rig.revive(&[faithful]).unwrap();
     succeeds(&mut rig.sheaf("recover"));
@@ -157,6 +157,20 @@ fn recovers(rig: &Rig, has_backup: bool) {
     mentions(&succeeds(&mut rig.sheaf("recover")), &["lacks nothing"]);
     eventually("the lost server is rebuilt", || rig.degraded_bytes() == 0);
     rig.expect("f", &rig.save_whole("f", 4, 9 * MIB));
+}
+
+#[test]
+fn a_pin_survives_a_recovery() {
+    let rig = Rig::new();
+    let pinned = rig.save_whole("f", 1, MIB);
+    succeeds(&mut rig.sheaf("pin f 1"));
+    LocalCluster::down(rig.dir()).unwrap();
+    rig.destroy(Role::Catalog.number(0));
+    succeeds(&mut rig.sheaf("up ."));
+    succeeds(&mut rig.sheaf("recover"));
+    (2..=4).for_each(|number| drop(rig.save_whole("f", number, MIB)));
+    assert_eq!(crate::pins::pins(&rig), [(1, "by_hand".into())]);
+    rig.load("f", Some(1), &whole(MIB, 2), &pinned).unwrap();
 }
 
 #[test]

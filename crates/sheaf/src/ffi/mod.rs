@@ -7,6 +7,8 @@
 
 mod arrays;
 mod convert;
+mod fortran;
+mod maps;
 mod metadata;
 
 use std::ffi::{CStr, c_char, c_int, c_void};
