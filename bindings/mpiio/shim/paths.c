@@ -30,7 +30,7 @@ struct native_open {
 /* OMPIO copies a path into a buffer of this size, and adds to it. The program's own path does not
  * show that a draft's is safe, since it may be a short link to a long one. */
 #ifdef OPEN_MPI
-enum { LONGEST_PATH = 255, ROOM_FOR_MPI = 32 };
+enum { LONGEST_PATH = 255, ROOM_FOR_MPI = 32, NEEDS_SHORT_PATH = true };
 
 static bool is_too_long(const struct native_open *it, const char *draft) {
     int overruns = strlen(it->path) < LONGEST_PATH && strlen(draft) + ROOM_FOR_MPI > LONGEST_PATH;
@@ -38,6 +38,7 @@ static bool is_too_long(const struct native_open *it, const char *draft) {
     return overruns;
 }
 #else
+enum { NEEDS_SHORT_PATH = false };
 #define is_too_long(it, draft) false
 #endif
 
@@ -141,6 +142,7 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         .deletes = file->mode & MPI_MODE_DELETE_ON_CLOSE,
         .is_written_by_mpi = is_written,
         .is_opened_again = file->is_main_handle,
+        .needs_short_path = NEEDS_SHORT_PATH,
         .clobber = clobber,
     };
     if (!request.writes) info = without_deferred_open(info);

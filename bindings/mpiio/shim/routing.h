@@ -27,6 +27,7 @@ enum clobber { NO_CLOBBER, TRUNCATE, REMOVE };
 struct path_request {
     uint64_t job;
     bool is_whole_job, writes, creates, is_exclusive, deletes, is_written_by_mpi, is_opened_again;
+    bool needs_short_path;
     enum clobber clobber;
 };
 

@@ -49,6 +49,8 @@ pub struct Request {
     pub is_written_by_mpi: bool,
     /// Whether a library may add a handle later, which must find the same version.
     pub is_opened_again: bool,
+    /// Whether the MPI has OMPIO, which overruns a buffer with a long path.
+    pub needs_short_path: bool,
     /// Only the leader's counts.
     pub clobber: Clobber,
 }
@@ -69,7 +71,7 @@ pub fn find_obstacle(
     if found.is_some_and(|found| found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)) {
         return Ok(Some("it is a mount point, which cannot be replaced".into()));
     }
-    if !place.has_usable_draft_path() {
+    if !place.has_usable_draft_path(request.needs_short_path) {
         return Ok(Some("the path of a draft would be too long for MPI, or have a colon".into()));
     }
     insist(|| place.dir.open_dir())?;

@@ -240,13 +240,14 @@ impl Place {
 
     /// Whether MPI can be trusted with a draft's path. It makes files of its own beside the draft, with
     /// longer names. OMPIO overruns a buffer with a long path, and ROMIO takes a colon for a prefix.
-    pub(crate) fn has_usable_draft_path(&self) -> bool {
+    pub(crate) fn has_usable_draft_path(&self, needs_short_path: bool) -> bool {
         let path = self.draft_for_mpi(0);
         let (_, bare) = Self::split_driver(path.as_bytes());
         // A path that was too long anyway shows that this MPI can cope.
         let given = self.dir_for_mpi.len() + self.name().len();
-        let becomes_too_long =
-            given < LONGEST_FOR_MPI && path.len() + ROOM_FOR_MPI > LONGEST_FOR_MPI;
+        let becomes_too_long = needs_short_path
+            && given < LONGEST_FOR_MPI
+            && path.len() + ROOM_FOR_MPI > LONGEST_FOR_MPI;
         let gains_colon = self.link.is_some() && bare.contains(&b':');
         let name = self.draft_from_dir(0).file_name().map_or(0, OsStr::len);
         name + ROOM_FOR_MPI <= LONGEST_FOR_MPI && !becomes_too_long && !gains_colon

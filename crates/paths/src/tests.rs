@@ -67,6 +67,7 @@ fn request(job: u64, is_whole_job: bool) -> Request {
         deletes: false,
         is_written_by_mpi: false,
         is_opened_again: false,
+        needs_short_path: true,
         clobber: Clobber::Nothing,
     }
 }
