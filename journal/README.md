@@ -128,6 +128,7 @@ Older entries use words that the code has since dropped:
 | [hdf5-claims](hdf5-claims.md) | Claims at rank 0, and recalls, replace the interception of messages |
 | [mpiio-against-romio](mpiio-against-romio.md) | Ordinary paths and stored files beside ROMIO, with the targets that were met and missed |
 | [job-names](job-names.md) | A job's name is random, and agreed through MPI with no collective call that could hang |
+| [srun](srun.md) | Under `srun` the step names the job, and the order of launchers is fixed, not read from ancestors |
 | [mount](mount.md) | `sheaf mount` reads ahead in blocks, and each open file holds its checkpoint |
 | [local-cluster](local-cluster.md) | `sheaf up` has no supervisor, and keeps all that it knows in the cluster's folder |
 | [installing](installing.md) | The library is linked again for its SONAME, and the wheel has the command |

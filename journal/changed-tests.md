@@ -486,6 +486,18 @@ Of 24 rows of [one-checker.md](one-checker.md) that were compared with the delet
 
 The model's `Crawl` still has at most two aggregators, where it had three before 95018377.
 
+## With a fixed order of launchers
+
+[Ancestors no longer give the order](srun.md#the-order-of-launchers), and what cannot be told without them is refused.
+
+| test | change |
+| --- | --- |
+| `interfaces/srun_within_another_launcher_gets_its_numbers` | `srun` within another launcher is `INVALID`, and was a job of its own |
+| `interfaces/numbered_processes_each_become_a_job_of_one` | `mpiexec` within `sheaf run`, and `mpiexec -n 1` within a step of two tasks, are `INVALID`. A new case keeps the latter alone in a step's shell |
+| `interfaces/hidden_srun_within_another_launcher_gets_its_numbers` | MPICH's two ranks in task 0 of one step now join, as they do in `mpich_in_the_shell_of_a_step_is_refused`, which has the same variables. A new case refuses them in two steps |
+| the tests of `launcher/nesting.rs` | are in `precedence.rs`, with the new rules. The refusal of a `SHEAF_RANK` that a launcher's processes inherit has gone |
+| `settings.rs` | a `RANK` and `WORLD_SIZE` beside Slurm's numbers must equal them. `sheaf run` within a step has its note of that step |
+
 ## Tests that follow a fix
 
 | test | change | verdict of the second reader |

@@ -4,6 +4,7 @@
  * its files when its own is deleted. So this library sets its attribute as soon as MPI starts. */
 #include "shim.h"
 
+#include <pthread.h>
 #include <sched.h>
 #include <unistd.h>
 
@@ -28,6 +29,12 @@ static int at_finalize(MPI_Comm comm __attribute__((unused)), int key __attribut
     return MPI_SUCCESS;
 }
 
+static void before_init(void) {
+    /* MPI_Init may call PMPI_Init, which is this library's too. */
+    static pthread_once_t once = PTHREAD_ONCE_INIT;
+    pthread_once(&once, count_program);
+}
+
 static int after_init(int class) {
     static int key = MPI_KEYVAL_INVALID;
     if (class == MPI_SUCCESS && key == MPI_KEYVAL_INVALID) {
@@ -44,9 +51,11 @@ static int after_init(int class) {
 /* Each name is passed on as itself, so that a profiler that comes later still sees MPI start. */
 #define INITIALIZERS(prefix)                                                                      \
     int prefix##_Init(int *count, char ***arguments) {                                            \
+        before_init();                                                                            \
         return after_init(NEXT(prefix##_Init)(count, arguments));                                 \
     }                                                                                             \
     int prefix##_Init_thread(int *count, char ***arguments, int wanted, int *given) {             \
+        before_init();                                                                            \
         return after_init(NEXT(prefix##_Init_thread)(count, arguments, wanted, given));           \
     }
 

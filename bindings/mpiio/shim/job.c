@@ -5,7 +5,10 @@
  * when all ranks open a file together. Before that, the ranks that need the name elect one of
  * themselves to choose it, through MPI's name service.
  *
- * Without that service such an open has no name, and no later open could find it. So the job gets
+ * Under srun that service is never touched: asking it for a missing key crashes MPICH, and has Open MPI
+ * print errors. There the step gives the name that an election would.
+ *
+ * Without either, such an open has no name, and no later open could find it. So the job gets
  * no name while one of those is open. */
 #include "shim.h"
 
@@ -37,6 +40,7 @@ enum { HAS_PRIVATE_BOARD = false };
 static _Atomic uint64_t known_name;
 static _Atomic bool has_met, has_won;
 static bool is_board_usable = true, has_entered;
+static uint64_t name_of_step;
 
 /* How many of this process's opens have no name, or have yet to learn whether they get one. */
 static int nameless_opens;
@@ -161,7 +165,7 @@ static uint64_t at_board(uint64_t errand(struct board *board, int rank)) {
 }
 
 static void hold_election(void) {
-    uint64_t name = at_board(elect);
+    uint64_t name = name_of_step ?: at_board(elect);
     if (name) known_name = name;
 }
 
@@ -379,16 +383,18 @@ static void meet_without_board(int rank) {
 /* A launcher may give a variable to the ranks of the first node only. So the setting alone is no
  * reason for a collective call. */
 void enter_job(void) {
-    int rank;
+    int rank, ranks;
     PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    PMPI_Comm_size(MPI_COMM_WORLD, &ranks);
     if (rank == 0) warn_of_ignored_settings();
+    is_board_usable = !is_started_by_srun(ranks, &name_of_step);
     if (is_whole_job(MPI_COMM_SELF)) return meet_whole_job(MPI_COMM_WORLD);
     /* The setting names the job without a name service, so that files which only some ranks open
      * are protected too. It gains no speed, and its cost was not measured. It is off because in
      * a coupled run only some ranks may load the layer. Turn it on if all do, and the launcher
      * has no name service or a shared one. See journal/job-names.md. */
     bool is_everywhere = is_on_every_rank();
-    if (is_everywhere || !HAS_PRIVATE_BOARD) is_board_usable = at_board(claim_place);
+    if (is_board_usable && (is_everywhere || !HAS_PRIVATE_BOARD)) is_board_usable = at_board(claim_place);
     has_entered = getenv("SHEAF_PATHS") && at_board(sign_in);
     if (!is_everywhere) return;
     if (!is_board_usable) return meet_without_board(rank);

@@ -2,12 +2,16 @@
 
 #![allow(unsafe_code)]
 
+use parking_lot::Mutex;
+use sheaf::SrunProgram;
 use sheaf_core::timeouts;
 use sheaf_export::c_function;
 use sheaf_net::os::variables::{self, environment};
 use tracing::level_filters::LevelFilter;
 
 use crate::routes::ROUTES;
+
+static SRUN_PROGRAM: Mutex<Option<SrunProgram>> = Mutex::new(None);
 
 #[c_function]
 extern "C" fn warn_of_ignored_settings() {
@@ -40,4 +44,16 @@ extern "C" fn is_on_every_rank() -> bool {
 #[c_function(on_panic = false)]
 extern "C" fn is_summary_silenced() -> bool {
     variables::log_filter().level.is_some_and(|level| level <= LevelFilter::WARN)
+}
+
+#[c_function]
+extern "C" fn count_program() {
+    *SRUN_PROGRAM.lock() = SrunProgram::count();
+}
+
+#[c_function(on_panic = true)]
+extern "C" fn is_started_by_srun(ranks: u32, name: &mut u64) -> bool {
+    let Some(program) = SRUN_PROGRAM.lock().take() else { return false };
+    *name = program.name(ranks).unwrap_or(0);
+    true
 }

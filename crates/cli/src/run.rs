@@ -96,6 +96,7 @@ impl Args {
     fn command(&self, rank: Rank, launch: &str) -> Command {
         let mut command = Command::new(&self.program[0]);
         command.args(&self.program[1..]).env("SHEAF_LAUNCH", launch);
+        command.envs([sheaf::note_of_outer_launchers(&sheaf_net::os::variables::environment)]);
         if rank.0 != self.first_rank {
             command.stdin(Stdio::null());
         }

@@ -2,13 +2,15 @@
 //!
 //! Sheaf's own variables come first. Three rules keep a restart from going wrong in silence:
 //!
-//! - Of launchers within each other, the innermost numbers a process and names its run.
+//! - Of launchers within each other, a [fixed order](precedence) says which counts, or the join is refused.
 //! - Processes that a launcher has numbered never each become a job of one.
 //! - Two launches never have one name, whatever `SHEAF_JOB` is. One that nothing names is refused.
 
-mod ancestors;
+mod hydra;
 mod known;
-mod nesting;
+mod precedence;
+mod slurm;
+mod srun_program;
 mod torch;
 mod unnamed;
 
@@ -18,24 +20,20 @@ use std::io::Read;
 use sheaf_core::{Rank, SheafError, Status};
 use sheaf_net::os::variables::{self, Lookup};
 
-use self::ancestors::Lineage;
-use self::known::{Kind, LAUNCHERS, Launcher, SHEAF_RUN};
+use self::known::{Kind, Launcher};
+pub use self::precedence::note_of_outer_launchers;
+pub use self::srun_program::SrunProgram;
 
 /// The launcher of this process, which may be none.
 pub struct JobLauncher<'a> {
     variable: Lookup<'a>,
     known: Option<&'static Launcher>,
-    lineage: Lineage<'a>,
 }
 
 impl<'a> JobLauncher<'a> {
     pub fn detect(variable: Lookup<'a>) -> Self {
-        Self::with_lineage(variable, Lineage::OF_THIS_PROCESS)
-    }
-
-    fn with_lineage(variable: Lookup<'a>, lineage: Lineage<'a>) -> Self {
-        let undecided = Self { variable, known: None, lineage };
-        Self { known: undecided.innermost(), ..undecided }
+        let undecided = Self { variable, known: None };
+        Self { known: undecided.choose(), ..undecided }
     }
 
     /// Whether this process was started by itself.
@@ -46,14 +44,13 @@ impl<'a> JobLauncher<'a> {
 
     pub fn rank(&self) -> Result<Rank, SheafError> {
         let theirs = self.known.map_or(&[][..], |it| it.rank);
-        let rank = first_number(&|name| self.value(name), &[&["SHEAF_RANK"], theirs].concat())?;
-        self.require_no_later_numbering()?;
-        self.require_known_order()?;
+        let rank = first_number(self.variable, &[&["SHEAF_RANK"], theirs].concat())?;
+        self.require_one_numbering()?;
         rank.map(Rank).ok_or_else(|| self.missing("SHEAF_RANK"))
     }
 
     pub fn size(&self) -> Result<u32, SheafError> {
-        let ours = variables::parsed(&|name| self.value(name), "SHEAF_SIZE")?;
+        let ours = variables::parsed(self.variable, "SHEAF_SIZE")?;
         let size = match self.known.filter(|it| ours.is_none() || it.kind == Kind::SheafRun) {
             None => ours,
             // A script is told the size of its allocation, and has not been started that often.
@@ -63,31 +60,13 @@ impl<'a> JobLauncher<'a> {
                 if size == Some(1) {
                     self.require_alone(it)?;
                 }
+                if !self.is_set("SHEAF_RANK") {
+                    self.require_no_shell_of_step(size.unwrap_or(1))?;
+                }
                 size
             }
         };
         size.ok_or_else(|| self.missing("SHEAF_SIZE"))
-    }
-
-    /// Fails if another launcher may have been started within the one task of `believed`.
-    fn require_alone(&self, believed: &Launcher) -> Result<(), SheafError> {
-        let variable = self.variable;
-        for other in LAUNCHERS.iter().filter(|it| it.may_have_several(believed, variable)) {
-            // `mpiexec -n 1` is rightly alone within a step of `srun -n 8`. An ancestor shows that
-            // order: it has this place from the outer launcher, and not yet from the inner.
-            let shows_other_is_outer = |ancestor: Lookup| {
-                other.place(ancestor) == other.place(variable)
-                    && believed.place(ancestor) != believed.place(variable)
-            };
-            if !self.lineage.any_environment(shows_other_is_outer) {
-                return Err(Status::Invalid.because(format!(
-                    "{} says that this process is alone, but {} has numbered it too. Set SHEAF_RANK \
-                     and SHEAF_SIZE, or use sheaf_join_comm",
-                    believed.name, other.name
-                )));
-            }
-        }
-        Ok(())
     }
 
     /// The name that all the `size` ranks of the job share.
@@ -116,11 +95,8 @@ impl<'a> JobLauncher<'a> {
         if known.kind == Kind::Torch {
             return joined(torch::launch(self.variable, known).into_iter(), ".");
         }
-        let proxy = self.lineage.hydra_control_port().filter(|_| known.speaks_pmi());
-        // Hydra may start its proxies in several of Slurm's steps, and SHEAF_JOB must still bring
-        // their ranks together.
-        let ignores_step =
-            self.is_set("SHEAF_JOB") && known.kind == Kind::Pmi && self.is_set("MPI_LOCALNRANKS");
+        let proxy = known.speaks_pmi().then(hydra::control_port).flatten();
+        let ignores_step = self.ignores_step(known);
         let names = known.run.iter().filter(|name| !(ignores_step && **name == "SLURM_STEP_ID"));
         let values = names.filter_map(|name| (self.variable)(name));
         joined(proxy.into_iter().chain(values).chain(self.given_launch()), ".")
@@ -136,16 +112,8 @@ impl<'a> JobLauncher<'a> {
         })
     }
 
-    /// A variable, unless it numbers the task of a `sheaf run` within which this launch was made.
-    fn value(&self, name: &str) -> Option<String> {
-        let is_outer = matches!(name, "SHEAF_RANK" | "SHEAF_SIZE")
-            && SHEAF_RUN.is_in_use(self.variable)
-            && self.known.is_some_and(|it| it.kind != Kind::SheafRun);
-        (self.variable)(name).filter(|_| !is_outer)
-    }
-
     fn is_set(&self, name: &str) -> bool {
-        self.value(name).is_some()
+        (self.variable)(name).is_some()
     }
 }
 
@@ -231,14 +199,20 @@ fn pals_size(apinfo: &str) -> Option<u32> {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
 
     use super::*;
 
-    fn with<T>(variables: &str, ask: impl FnOnce(JobLauncher<'_>) -> T) -> T {
+    pub fn with<T>(variables: &str, ask: impl FnOnce(JobLauncher<'_>) -> T) -> T {
         let pairs: Vec<_> = variables.split(' ').filter_map(|pair| pair.split_once('=')).collect();
         let variable = |name: &str| pairs.iter().find(|it| it.0 == name).map(|it| it.1.to_owned());
         ask(JobLauncher::detect(&variable))
+    }
+
+    /// What `sheaf run` sets, if it has these variables.
+    pub fn note_of(variables: &str) -> String {
+        let (name, value) = with(variables, |it| note_of_outer_launchers(it.variable));
+        format!("{name}={value}")
     }
 
     #[test]

@@ -50,6 +50,8 @@ pub use arguments::CallArguments;
 pub use background::{Buffers, Saving};
 pub use blocks::ensure_room_for_blocks;
 pub use job::Job;
+#[doc(hidden)]
+pub use launcher::{SrunProgram, note_of_outer_launchers};
 pub use log::log_to_stderr;
 pub use member::{Member, list_with_room_for};
 pub use memory::{RankMemory, Source, Span};

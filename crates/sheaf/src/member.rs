@@ -113,7 +113,8 @@ impl Member {
         };
         let ticket = member.context.host.random();
         let mistake = mistake.or_else(|| settings.differ_from_leaders(&file_settings));
-        let arrival = Arrive { rank, ticket, size, node_ranks: 1, mistake };
+        let slurm_step = settings.slurm_step.clone();
+        let arrival = Arrive { rank, ticket, size, node_ranks: 1, slurm_step, mistake };
         let joined = match member.link.call(&arrival).await {
             Ok(false) => {
                 let job = &settings.job;

@@ -47,6 +47,8 @@ pub struct Settings {
     pub shared_windows: bool,
     /// `SHEAF_INTERFACE`: the network on which a node's leader listens. By default it chooses.
     pub interface: Option<Interface>,
+    /// The step of Slurm's that it is in, if all ranks of the job must be in one.
+    pub slurm_step: Option<String>,
     /// What was wrong with a variable, whose default stands here. The join then fails on all ranks.
     pub mistake: Option<SheafError>,
 }
@@ -93,6 +95,7 @@ impl Settings {
             memory_group: None,
             shared_windows: true,
             interface: None,
+            slurm_step: None,
             mistake: None,
         }
     }
@@ -131,11 +134,12 @@ impl Settings {
             return Err(invalid("a part of a job needs a name".into()));
         }
         let launcher = (!name.starts_with('/')).then(|| JobLauncher::detect(variable));
-        launcher.iter().try_for_each(JobLauncher::require_known_order)?;
+        launcher.iter().try_for_each(JobLauncher::require_one_numbering)?;
         launcher.iter().try_for_each(|launcher| launcher.require_named_launch(size))?;
+        let slurm_step = launcher.as_ref().and_then(JobLauncher::common_step);
         let run = launcher.and_then(|launcher| launcher.run());
         let job = run.map_or_else(|| name.to_owned(), |run| format!("{run}/{name}"));
-        Self::with_variables(variable, &job, rank, size)
+        Ok(Self { slurm_step, ..Self::with_variables(variable, &job, rank, size)? })
     }
 
     pub(crate) fn from_variables(variable: Lookup) -> Result<Self, SheafError> {
@@ -153,7 +157,8 @@ impl Settings {
             job if is_serial => random_name(job.as_deref().unwrap_or("alone")),
             job => job.ok_or_else(|| launcher.missing("SHEAF_JOB"))?,
         };
-        Self::with_variables(variable, &job, rank, size)
+        let slurm_step = launcher.common_step();
+        Ok(Self { slurm_step, ..Self::with_variables(variable, &job, rank, size)? })
     }
 
     fn with_variables(
@@ -320,7 +325,7 @@ mod tests {
             "MPIRUN_ID=9 MV2_COMM_WORLD_RANK=1 MV2_COMM_WORLD_SIZE=2 PMI_PORT=h:1",
             "PMIX_NAMESPACE=p PMIX_RANK=1 SHEAF_SIZE=2",
             "RANK=1 WORLD_SIZE=2 SHEAF_JOB=j",
-            "SLURM_PROCID=1 SLURM_STEP_ID=0 SLURM_STEP_NUM_TASKS=2 RANK=0 WORLD_SIZE=4",
+            "SLURM_PROCID=1 SLURM_STEP_ID=0 SLURM_STEP_NUM_TASKS=2 RANK=1 WORLD_SIZE=2",
         ] {
             assert_eq!(
                 place(&format!("{launcher} {SCRIPT} SLURM_NTASKS=4")),
@@ -361,13 +366,14 @@ mod tests {
 
     #[test]
     fn only_the_shares_of_a_job_keep_one_name_across_launches() {
+        let launch = "SLURM_JOB_ID=7 SLURM_STEP_ID=3 SLURM_PROCID=1 SLURM_NTASKS=2";
         let job = |more: &str| {
-            let launch = "SLURM_JOB_ID=7 SLURM_STEP_ID=3 SLURM_PROCID=1 SLURM_NTASKS=2";
             settings(&format!("SHEAF_STORE=d SHEAF_JOB=j {launch} {more}")).unwrap().job
         };
         assert_eq!([job(""), job("SHEAF_SIZE=2")], ["j@7.3", "j@7.3"]);
         assert_eq!([job("SHEAF_SIZE=4"), job("SHEAF_SIZE=4 SHEAF_RANK=3")], ["j", "j"]);
-        assert_eq!(job("SHEAF_LAUNCH=x SHEAF_SIZE=4 SHEAF_RANK=3"), "j@x");
+        let sheaf_run = crate::launcher::tests::note_of(launch) + " SHEAF_LAUNCH=x";
+        assert_eq!(job(&format!("{sheaf_run} SHEAF_SIZE=4 SHEAF_RANK=3")), "j@x");
     }
 
     #[test]

@@ -132,6 +132,7 @@ async fn join(context: &Context, rank: Rank) -> Result<Member, SheafError> {
         memory_group,
         shared_windows,
         interface: None,
+        slurm_step: None,
         mistake: None,
     };
     Member::join(context.clone(), &settings, &[]).await

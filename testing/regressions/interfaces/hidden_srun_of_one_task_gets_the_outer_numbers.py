@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Promise 87: the innermost launcher numbers a process. Each of two ranks of a launcher runs `srun -n 1`, whose task is in a container.
+"""Promise 87: two runs never mix. Each of two ranks of a launcher runs `srun -n 1`, whose task is in a container.
 It has the variables of both, and no ancestor shows the order. The tasks of the two steps must be a job each, or be refused.
 In the control each step has two tasks. The launchers are played by their variables."""
 

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""Promise 87: the innermost launcher numbers a process. Each of two ranks of a launcher runs `srun -n 2`, whose tasks are in containers.
+"""Promise 87: two runs never mix. Each of two ranks of a launcher runs `srun -n 2`, whose tasks are in containers.
 They have the variables of both, and no ancestor shows the order. The first tasks of the two steps must not become one job.
-The ranks of an `mpiexec` that has started its daemons in a step must."""
+The ranks of an `mpiexec` that has started its daemons in a step must. So must those of one that runs in a step's first task."""
 import os
 import subprocess
 
@@ -25,7 +25,8 @@ def joined(*variables: str) -> list[tuple[int, int]]:
 
 for outer in SHEAF_RUN, OPEN_MPI:
     check(outer, joined(outer, OWN_STEP), [(INVALID, 0)] * 2)
-check(MPICH, joined(MPICH, OWN_STEP.replace("ID={0}", "ID=0")), [(INVALID, 0)] * 2)
+check(MPICH, joined(MPICH.removeprefix("SHEAF_LAUNCH=x"), OWN_STEP), [(INVALID, 0)] * 2)
+check(f"{MPICH} in a step's first task", joined(MPICH, OWN_STEP.format(0)), [(NOT_COMMITTED, 2)] * 2)
 for inner in OPEN_MPI, MPICH:
     check(f"{inner} within its daemons' step", joined(inner, DAEMONS), [(NOT_COMMITTED, 2)] * 2)
 conclude()

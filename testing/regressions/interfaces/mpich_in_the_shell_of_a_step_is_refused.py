@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Promise 87: the innermost launcher numbers a process. In the shell of `srun -N 2 -n 8 --pty bash`, MPICH's `mpiexec` starts four ranks
+"""Promise 87: MPI's launcher comes before Slurm. In the shell of `srun -N 2 -n 8 --pty bash`, MPICH's `mpiexec` starts four ranks
 on two nodes, with no container. It hands the shell's variables to the ranks, but not to their proxies. The ranks must be one job.
 With CONTROL=1 the step has one task."""
 import os

@@ -26,10 +26,11 @@ for variables in ["FLUX_JOB_ID=f2 FLUX_JOB_SIZE=2 FLUX_TASK_RANK={}",
 for inner in "WORLD_SIZE=2 RANK={}", "PMIX_NAMESPACE=p PMIX_RANK={}":
     check(f"{inner} in one task", start(f"{STEP} SLURM_NTASKS=1 SLURM_PROCID=0 {inner}", 2), [(INVALID, 0)] * 2)
 check("mpiexec within sheaf run", start("", 1, [RELEASE / "sheaf", "run", "-n", "1", *MPIEXEC["mpich"], "-n", "2"]),
-      [(NOT_COMMITTED, 2)] * 2)
+      [(INVALID, 0)] * 2)
 
 alone = [(NOT_COMMITTED, 1)]
 check("a batch script", start("SLURM_JOB_ID=7 SLURM_JOB_NODELIST=n1 SLURM_PROCID=0", 1), alone)
 one_rank = [*MPIEXEC["mpich"], "-launcher", "fork", "-rmk", "user", "-n", "1"]
-check("mpiexec -n 1 within a step", start(STEP + " SLURM_NTASKS=2 SLURM_PROCID={}", 2, one_rank), alone * 2)
+check("mpiexec -n 1 within a step", start(STEP + " SLURM_NTASKS=2 SLURM_PROCID={}", 2, one_rank), [(INVALID, 0)] * 2)
+check("mpiexec -n 1 in the shell of a step", start(STEP + " SLURM_NTASKS=2 SLURM_PROCID=0 SLURM_PTY_PORT=9", 1, one_rank), alone)
 conclude()

@@ -1,11 +1,11 @@
 #!/usr/bin/python3
-"""Promise 87: the innermost launcher numbers a process. `srun -n 3` runs within one rank of another launcher. Its tasks have the variables
-of both, and are children of a daemon that has neither's. A shell plays that daemon."""
+"""Promise 87: two runs never mix. `srun -n 3` runs within one rank of another launcher. Its tasks have the variables
+of both, and are children of a daemon that has neither's. A shell plays that daemon. They must be refused."""
 import os
 import subprocess
 
 from restarting import MODEL, answers, check, conclude
-from kit import MPIEXEC, NOT_COMMITTED, RELEASE, Folder
+from kit import INVALID, MPIEXEC, NOT_COMMITTED, RELEASE, Folder
 
 OUTER = ["SHEAF_LAUNCH=x SHEAF_JOB=j SHEAF_RANK=0 SHEAF_SIZE=2",
          "PMIX_NAMESPACE=9 PMIX_RANK=0 OMPI_COMM_WORLD_RANK=0 OMPI_COMM_WORLD_SIZE=2",
@@ -23,7 +23,7 @@ def srun(tasks, *words):
 
 
 for outer in OUTER:
-    check(outer, srun(3, *outer.split()), [(NOT_COMMITTED, 3)] * 3)
+    check(outer, srun(3, *outer.split()), [(INVALID, 0)] * 3)
 for inner in [RELEASE / "sheaf", "run"], [*MPIEXEC["mpich"], "-launcher", "fork", "-rmk", "user"]:
     check(f"{inner[0]} within srun", srun(1, *inner, "-n", "2"), [(NOT_COMMITTED, 2)] * 2)
 conclude()

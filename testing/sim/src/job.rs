@@ -206,6 +206,7 @@ impl Job {
             compression: self.compression,
             shared_windows: true,
             interface: None,
+            slurm_step: None,
             mistake: None,
         };
         let joined = Member::join(context, &settings, &[]).await;

@@ -110,6 +110,8 @@ pub struct Arrive {
     pub size: u32,
     /// The most ranks on the node of any leader that has passed this request on.
     pub node_ranks: usize,
+    /// The step of Slurm's that it is in, if all ranks of the job must be in one.
+    pub slurm_step: Option<String>,
     /// What is wrong with the settings of a leader that has passed this request on.
     pub mistake: Option<SheafError>,
 }

@@ -5,6 +5,7 @@
 //! 1. A request that is repeated gets the same answer, and changes nothing.
 //! 2. A node's parent has a lower number, and has at most [`FAN_IN`] nodes as children.
 //! 3. Joining succeeds only if as many ranks have arrived as the job has, and none of them twice.
+//! 4. Ranks of two of Slurm's steps never join.
 
 use std::collections::BTreeMap;
 
@@ -23,6 +24,8 @@ pub struct Arrivals {
     numbers: BTreeMap<String, usize>,
     /// Each with the ticket of the first process to arrive as that rank.
     ranks: BTreeMap<Rank, u64>,
+    /// The first that any rank has named.
+    slurm_step: Option<String>,
     /// The first thing found wrong with a rank's settings.
     error: Option<SheafError>,
 }
@@ -36,6 +39,7 @@ impl Arrivals {
             nodes: vec![(root, tree_address)],
             numbers,
             ranks: BTreeMap::new(),
+            slurm_step: None,
             error: None,
         }
     }
@@ -56,7 +60,7 @@ impl Arrivals {
     /// Counts a rank. Returns false if the job was complete without this process. A rank with bad
     /// settings is counted, so that it learns of the error together with the others.
     pub fn count_rank(&mut self, arrival: Arrive) -> bool {
-        let Arrive { rank, ticket, size, node_ranks, mistake } = arrival;
+        let Arrive { rank, ticket, size, node_ranks, slurm_step, mistake } = arrival;
         if self.is_complete() {
             return self.ranks.get(&rank) == Some(&ticket);
         }
@@ -70,9 +74,22 @@ impl Arrivals {
         });
         let crowded = (node_ranks > MAX_NODE_RANKS)
             .then(|| format!("a node may have at most {MAX_NODE_RANKS} ranks: see SHEAF_NODE"));
-        let error = disagrees.or(twice).or(crowded).map(|why| Status::Invalid.because(why));
+        let other_step = slurm_step.and_then(|step| self.note_step(step));
+        let error =
+            other_step.or(disagrees).or(twice).or(crowded).map(|why| Status::Invalid.because(why));
         self.error = self.error.take().or(mistake).or(error);
         true
+    }
+
+    /// Says what is wrong, if another rank is in another step.
+    fn note_step(&mut self, step: String) -> Option<String> {
+        let first = self.slurm_step.get_or_insert_with(|| step.clone());
+        (*first != step).then(|| {
+            format!(
+                "ranks are in Slurm's steps {first} and {step}, so srun may have run within another \
+                 launcher. Unset the outer one's variables, or use sheaf_join_comm"
+            )
+        })
     }
 
     /// Whether every rank has arrived.
@@ -124,7 +141,7 @@ mod tests {
     }
 
     fn arrival(rank: u32, ticket: u64) -> Arrive {
-        Arrive { rank: Rank(rank), ticket, size: 2, node_ranks: 1, mistake: None }
+        Arrive { rank: Rank(rank), ticket, size: 2, node_ranks: 1, slurm_step: None, mistake: None }
     }
 
     #[test]
@@ -152,6 +169,19 @@ mod tests {
         assert!(!job.count_rank(arrival(1, 99)));
         assert!(job.place_node(node(1), "1".into()).is_none());
         assert_eq!(job.nodes(100), Ok(vec![node(0)]));
+    }
+
+    #[test]
+    fn ranks_of_two_steps_do_not_join() {
+        let joins = |steps: [Option<&str>; 2]| {
+            let mut job = job_of(2);
+            for (rank, step) in (0..).zip(steps) {
+                job.count_rank(Arrive { slurm_step: step.map(str::to_owned), ..arrival(rank, 70) });
+            }
+            job.nodes(100).is_ok()
+        };
+        assert!(joins([Some("7.0"), Some("7.0")]) && joins([None, Some("7.0")]));
+        assert!(!joins([Some("7.0"), Some("7.1")]));
     }
 
     #[test]

@@ -49,6 +49,7 @@ const SET_BY_TOOLS: &[&str] = &[
     "SHEAF_FS_SCRIPT",
     "SHEAF_FUZZ_TIMES",
     "SHEAF_INJECTED_BUG",
+    "SHEAF_OUTER_LAUNCHERS",
     "SHEAF_PREFIX",
     "SHEAF_PYTHON",
     "SHEAF_ROOT",

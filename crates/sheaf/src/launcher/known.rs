@@ -21,6 +21,7 @@ pub enum Kind {
     PmiWithoutNumbers,
     Pmix,
     Pals,
+    Flux,
     Slurm,
     Pbs,
     Torch,
@@ -35,8 +36,17 @@ pub const SHEAF_RUN: Launcher = Launcher {
     run: &["SHEAF_LAUNCH"],
 };
 
-/// The first that is in use is believed, unless the process's ancestors show another within it. So
-/// they are in their usual order, from the inside: MPI's launchers, Cray's, and the batch systems.
+/// Under `srun --preserve-env`, SLURM_NTASKS is the size of the allocation.
+pub const SLURM: Launcher = Launcher {
+    name: "Slurm",
+    kind: Kind::Slurm,
+    rank: &["SLURM_PROCID"],
+    size: &["SLURM_STEP_NUM_TASKS", "SLURM_NTASKS"],
+    run: &["SLURM_JOB_ID", "SLURM_STEP_ID", "SLURM_RESTART_COUNT"],
+};
+
+/// The first that is in use is [believed](super::precedence). So they are in their usual order, from
+/// the inside: MPI's launchers, Cray's, and the batch systems.
 pub const LAUNCHERS: &[Launcher] = &[
     SHEAF_RUN,
     // It sets Open MPI's variables too, but numbers its launches anew in each job.
@@ -98,19 +108,12 @@ pub const LAUNCHERS: &[Launcher] = &[
     },
     Launcher {
         name: "Flux",
-        kind: Kind::Other,
+        kind: Kind::Flux,
         rank: &["FLUX_TASK_RANK"],
         size: &["FLUX_JOB_SIZE"],
         run: &["FLUX_JOB_ID", "FLUX_JOB_ID_PATH"],
     },
-    // Under `srun --preserve-env`, SLURM_NTASKS is the size of the allocation.
-    Launcher {
-        name: "Slurm",
-        kind: Kind::Slurm,
-        rank: &["SLURM_PROCID"],
-        size: &["SLURM_STEP_NUM_TASKS", "SLURM_NTASKS"],
-        run: &["SLURM_JOB_ID", "SLURM_STEP_ID", "SLURM_RESTART_COUNT"],
-    },
+    SLURM,
     // Torque numbers its tasks, and PBS Professional only its nodes.
     Launcher {
         name: "Torque",

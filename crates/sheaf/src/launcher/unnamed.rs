@@ -6,8 +6,8 @@
 use sheaf_core::{SheafError, Status};
 use sheaf_net::os::variables;
 
-use super::JobLauncher;
-use super::known::{Kind, SHEAF_RUN};
+use super::known::Kind;
+use super::{JobLauncher, hydra};
 
 impl JobLauncher<'_> {
     /// Fails if a job of `size` ranks could be joined by ranks of another launch.
@@ -25,9 +25,7 @@ impl JobLauncher<'_> {
 
     /// The user's name for a launch that has no other.
     pub(super) fn given_launch(&self) -> Option<String> {
-        // One task of a `sheaf run` may make several launches, which all inherit its name.
-        let is_wanted = self.why_unnamed().is_some() && !SHEAF_RUN.is_in_use(self.variable);
-        variables::text(self.variable, "SHEAF_LAUNCH").filter(|_| is_wanted)
+        variables::text(self.variable, "SHEAF_LAUNCH").filter(|_| self.why_unnamed().is_some())
     }
 
     fn why_unnamed(&self) -> Option<&'static str> {
@@ -47,6 +45,6 @@ impl JobLauncher<'_> {
     fn is_hydras_proxy_hidden(&self) -> bool {
         self.is_set("MPI_LOCALNRANKS")
             && !self.is_set("I_MPI_HYDRA_UUID")
-            && self.lineage.hydra_control_port().is_none()
+            && hydra::control_port().is_none()
     }
 }

@@ -143,6 +143,7 @@ mod tests {
             ticket: 0,
             size: 1,
             node_ranks,
+            slurm_step: None,
             mistake: None,
         });
         arrivals.nodes(MAX_NAMES).is_ok()
