@@ -5,6 +5,16 @@ That build and the changes named here were steps on the way to 2622b70, and are 
 Most of the folder's checks were then [made strict again](folder-directories.md), and the end of [review 7](review-7.md) says which. The disks of `crawling` still
 take their calls in order.
 
+## Fortran's copies
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `fortran_loads_into_a_freed_copy` | it asked that saves of a temporary be refused. They must now succeed, and hold the cells. A load must be refused unless the model keeps the cells, which it then checks | another rule |
+| `moving` in `interface.f90` | likewise for a variable that `add_fields` frees, and for a local one. A layout that was kept from an earlier call is refused in other words | another rule |
+| `every_type` and `metadata` in `interface.f90` | each added one static variable under two names, which is now refused. The second name has a variable of its own | the same checks |
+| `components` in `interface.f90` | `cells(2:2)%q` has one cell, and flang takes it for contiguous. gfortran must still refuse it, and other compilers `cells(2:3)%q` | the same under gfortran |
+| `test_installed.py` | the functions that only the Fortran module calls are declared there, and not in the header | the same |
+
 ## Weaker, and not justified
 
 **A draft may get `SHEAF_CORRUPT` if any checkpoint of its file was ever damaged** (`has_damage`, in `check/history/directories.rs`). Promise 10: damage
@@ -546,6 +556,16 @@ The model's `Crawl` still has at most two aggregators, where it had three before
 | `test_a_save_with_a_full_heap_does_not_end_the_process`, which is new | after it failed in 3 runs of 100, it also allowed `UNAVAILABLE`. That bug is fixed, and the excuse has gone | as strict as its first draft |
 | `one_bad_block.c` | it spoilt every large write, where its first version spoilt six, so a read-back that only sampled would have passed. `rot_during_a_save_is_confirmed` now has both cases | stricter |
 | `known.rs`, again | the hang of `stuck-long-tasks` has moved from seed 0 to seed 6, and `crawling` 111 must hold | as strict |
+
+## With pins
+
+A checkpoint that was copied into a `FILE.sheaf` no longer expires there. Neither change has had a second reader.
+
+| test | change |
+| --- | --- |
+| `nothing_expires_while_the_only_description_that_knew_how_many_to_keep_is_damaged` | the two checkpoints that it has copied in must stay at the end. Those that were saved there must still expire, and only then |
+| `touched_flat_file_keeps_a_checkpoint_too_many` | it unpins the copies before the save, and then asks the same |
+| three tests of `Expiry` in `core/folder/history.rs` | moved to `core/expiry.rs`, with the same cases |
 
 ## With `H5close` that never commits, and the refusal of stripped programs
 

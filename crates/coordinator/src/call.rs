@@ -150,8 +150,9 @@ impl<'a> RunningCall<'a> {
                 if outcome.is_ok() && summary.bytes > 0 {
                     self.known_files.note(&self.attempt, &file, self.attempt.newest);
                 }
-                // Only the tree carries the list.
-                Ok(outcome.map(|recorded| Report { arrays, ..recorded }))
+                // Only the tree carries these two.
+                let has_copies = only_finds && summary.has_copies;
+                Ok(outcome.map(|recorded| Report { arrays, has_copies, ..recorded }))
             }
             Intent::Barrier => Ok(self.attempt.decide(Ok(Report::default())).await),
         }
@@ -191,7 +192,10 @@ impl<'a> RunningCall<'a> {
             self.attempt.context.backend.begin_save(&mut self.attempt, intent).await?;
             self.save_over(&file, summary, size, &arrays, inherited).await
         };
-        let mut root = lease.during(save).await?;
+        let mut root = match lease.during(save).await {
+            Ok(root) => root,
+            Err(error) => return Err(self.attempt.context.with_remark_on_pins(&file, error).await),
+        };
         let base = base.map(|base| base.attempt);
         loop {
             match self.attempt.commit_checkpoint(&file, base, root.clone()).await {

@@ -130,6 +130,7 @@ pub fn report() -> Report {
         saved_by: Some(attempt(7)),
         arrays: Contents::default(),
         has_list: false,
+        has_copies: false,
         bytes: 3_000_000_000,
         shrinkage: 0,
         pieces: 490_000_000,
@@ -165,6 +166,7 @@ pub fn kept(number: u64) -> KeptCheckpoint {
         arrays: RecordedArrays::default(),
         replaces: 0,
         lineage: None,
+        pin: None,
     }
 }
 
@@ -298,6 +300,8 @@ pub fn description() -> Description {
         objects: [(inherited, 1 << 33), (object(0), 0), (object(4), 70)].into(),
         origin: None,
         keep_lost_with: None,
+        place: None,
+        pinned_before: Default::default(),
     }
 }
 
