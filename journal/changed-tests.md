@@ -5,6 +5,13 @@ That build and the changes named here were steps on the way to 2622b70, and are 
 Most of the folder's checks were then [made strict again](folder-directories.md), and the end of [review 7](review-7.md) says which. The disks of `crawling` still
 take their calls in order.
 
+## Fills, and what Python takes
+
+| test | change | verdict |
+| --- | --- | --- |
+| `mistakes.py` | a view with gaps and the other byte order are no longer mistakes. `test_python.py` saves and loads both | another rule |
+| the surveys of `inventory_tests.rs` | ranks no longer write the gaps, and survey one array only to name a missing cell. The tests ask that every cell be held or in exactly one gap, of one array and not two. `components.rs`, which checks the filled cells, is unchanged | the same claim, of what is left |
+
 ## Fortran's copies
 
 | test | what changed | verdict |
@@ -496,6 +503,18 @@ Of 24 rows of [one-checker.md](one-checker.md) that were compared with the delet
 
 The model's `Crawl` still has at most two aggregators, where it had three before 95018377.
 
+## With a fixed order of launchers
+
+[Ancestors no longer give the order](srun.md#the-order-of-launchers), and what cannot be told without them is refused.
+
+| test | change |
+| --- | --- |
+| `interfaces/srun_within_another_launcher_gets_its_numbers` | `srun` within another launcher is `INVALID`, and was a job of its own |
+| `interfaces/numbered_processes_each_become_a_job_of_one` | `mpiexec` within `sheaf run`, and `mpiexec -n 1` within a step of two tasks, are `INVALID`. A new case keeps the latter alone in a step's shell |
+| `interfaces/hidden_srun_within_another_launcher_gets_its_numbers` | MPICH's two ranks in task 0 of one step now join, as they do in `mpich_in_the_shell_of_a_step_is_refused`, which has the same variables. A new case refuses them in two steps |
+| the tests of `launcher/nesting.rs` | are in `precedence.rs`, with the new rules. The refusal of a `SHEAF_RANK` that a launcher's processes inherit has gone |
+| `settings.rs` | a `RANK` and `WORLD_SIZE` beside Slurm's numbers must equal them. `sheaf run` within a step has its note of that step |
+
 ## Tests that follow a fix
 
 | test | change | verdict of the second reader |
@@ -513,6 +532,21 @@ The model's `Crawl` still has at most two aggregators, where it had three before
 | four seeds in `known.rs` | each is an expected failure, with an entry in `bugs/` | not read. **Looser**, until those are fixed |
 | six scripts of open bugs that rest on a race or on chance | they are marked `sometimes`, and so may hold | not read |
 | `a_short_peak_past_any_limit_on_memory_fails_the_command` | its control has peaks of 30 MB, and not 35. A rank of the benchmark is the whole debug command, which is charged in full and has grown: two peaks came to 137 MB of 136. Four are still too much, and the limits and the failing cases are the same | as strict |
+
+## Partial saves, the newest checkpoint, and the key `encrypt`
+
+| test | change | why |
+| --- | --- | --- |
+| `job_that_outlives_a_restore_mixes_two_checkpoints` | after `sheaf rm --after`, the partial save must be `CONFLICT`, where it had to inherit from 5 | the rule has changed |
+| the simulator's history, and the recorded check's | a partial save over an older base than its job knows may be `CONFLICT`, and must not succeed | likewise |
+| `a_save_is_refused_while_most_servers_are_down_…` in `quorum.rs` | `ls` must fail with four servers of ten, where it had to succeed | a listing names the newest |
+| `a_rack_of_two_goes_on_with_one_server_…` in `quorum.rs` | with one server left, it reads by number, and not the newest | likewise |
+| `replaced_catalog_gives_an_older_checkpoint` | it also asks `ls`, `export` and the mount, and reads by number | stricter |
+| `earlier_builds_cluster_file_sends_bytes_in_the_clear` | it asks for the notice too. Its control sets `trust_network`, and must see the bytes | stricter |
+| the tests that set `encrypt` | they set `trust_network`, or nothing. `checkpoint_bytes_cross_the_network_in_the_clear` lost a control that only set the default | the key has changed |
+| `a_write_that_was_damaged_on_the_way_…` | it runs with and without encryption | stricter |
+| `two_disks_lost_in_turn_lose_unsynced_writes` | between the losses it also goes on when status admits that it cannot tell. It is still expected to fail | status no longer shows zero there |
+| `rot_in_one_members_record_asks_for_a_recovery` | `open.txt` has its new words. It is still expected to fail | the error no longer claims a loss |
 
 ## With the read-back, encryption and long saves
 
@@ -544,6 +578,16 @@ The model's `Crawl` still has at most two aggregators, where it had three before
 | `test_a_save_with_a_full_heap_does_not_end_the_process`, which is new | after it failed in 3 runs of 100, it also allowed `UNAVAILABLE`. That bug is fixed, and the excuse has gone | as strict as its first draft |
 | `one_bad_block.c` | it spoilt every large write, where its first version spoilt six, so a read-back that only sampled would have passed. `rot_during_a_save_is_confirmed` now has both cases | stricter |
 | `known.rs`, again | the hang of `stuck-long-tasks` has moved from seed 0 to seed 6, and `crawling` 111 must hold | as strict |
+
+## With pins
+
+A checkpoint that was copied into a `FILE.sheaf` no longer expires there. Neither change has had a second reader.
+
+| test | change |
+| --- | --- |
+| `nothing_expires_while_the_only_description_that_knew_how_many_to_keep_is_damaged` | the two checkpoints that it has copied in must stay at the end. Those that were saved there must still expire, and only then |
+| `touched_flat_file_keeps_a_checkpoint_too_many` | it unpins the copies before the save, and then asks the same |
+| three tests of `Expiry` in `core/folder/history.rs` | moved to `core/expiry.rs`, with the same cases |
 
 ## With `H5close` that never commits, and the refusal of stripped programs
 

@@ -85,6 +85,7 @@ pub fn checkpoint(number: u64, data: &[ObjectId]) -> KeptCheckpoint {
         arrays,
         replaces: 0,
         lineage: None,
+        pin: None,
     }
 }
 
@@ -99,6 +100,7 @@ pub fn open_attempt(run: u64, purpose: Purpose, holds: &[KeptCheckpoint]) -> Ope
         lease: Duration::from_secs(30),
         renewals: 0,
         renewed_in: 0,
+        losses_before: 0,
     }
 }
 

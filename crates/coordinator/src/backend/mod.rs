@@ -15,6 +15,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use sheaf_catalog::Recollection;
 use sheaf_core::arrays::Contents;
+use sheaf_core::expiry::Pin;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::records::{File, KeptCheckpoint, Purpose, RunOutcomes};
 use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, Outcome, RunId, SheafError};
@@ -222,6 +223,16 @@ pub trait Backend: Drafts + Readers {
     /// A file's record, which is empty if there is no such file.
     async fn file(&self, context: &Context, name: &FileName) -> Result<File, SheafError>;
 
+    /// As [`Self::file`], for a caller that wants only the checkpoint `number`. It may lack later ones.
+    async fn file_with(
+        &self,
+        context: &Context,
+        name: &FileName,
+        _number: Checkpoint,
+    ) -> Result<File, SheafError> {
+        self.file(context, name).await
+    }
+
     /// Removes a file, or only its checkpoints `after` one that is kept, and frees their space.
     /// It removes nothing that was saved after the file was `seen`, which is now if that is not given.
     async fn remove(
@@ -230,6 +241,23 @@ pub trait Backend: Drafts + Readers {
         name: &FileName,
         after: Option<Checkpoint>,
         seen: Option<&File>,
+    ) -> Result<(), SheafError>;
+
+    /// Gives checkpoint `number` of a file a `pin`, or none.
+    async fn set_pin(
+        &self,
+        context: &Context,
+        name: &FileName,
+        number: Checkpoint,
+        pin: Option<Pin>,
+    ) -> Result<(), SheafError>;
+
+    /// Removes checkpoint `number` of a file, which must not be the newest, and frees its space.
+    async fn remove_one(
+        &self,
+        context: &Context,
+        name: &FileName,
+        number: Checkpoint,
     ) -> Result<(), SheafError>;
 
     /// Reads all of every checkpoint of `file` against its checksums.

@@ -7,6 +7,7 @@ mod draft;
 mod draft_access;
 mod draft_segment;
 mod enrolment;
+mod exposed_writes;
 mod extents;
 mod following;
 mod open_checkpoint;
@@ -33,6 +34,7 @@ pub use recover::RecoveryReport;
 pub(crate) use redundancy::DegradedFile;
 use sheaf_catalog::Ledger;
 use sheaf_core::catalog_log::Policy;
+use sheaf_core::expiry::Pin;
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{
     AttemptId, Call, Checkpoint, Cluster, FileName, RunId, SheafError, Status, timeouts,
@@ -116,6 +118,23 @@ impl StoreClient {
         Ok(file)
     }
 
+    /// The checkpoint of a file that has this `number`, or else the newest. On servers, only the newest
+    /// needs a quorum.
+    pub async fn checkpoint(
+        &self,
+        name: &FileName,
+        number: Option<Checkpoint>,
+    ) -> Result<KeptCheckpoint, SheafError> {
+        let file = match number {
+            Some(number) => self.context.backend.file_with(&self.context, name, number).await?,
+            None => self.file(name).await?,
+        };
+        if file == File::default() {
+            self.context.backend.refuse_unimported(&self.context, name).await?;
+        }
+        Ok(file.begin(name, Purpose::Load(number))?.remove(0))
+    }
+
     /// The one name of the file that a user has spelt as `given`. The other methods take only that.
     pub async fn stored_name(&self, given: &FileName) -> Result<FileName, SheafError> {
         let patience = timeouts::maintenance_catalog_retry(&self.context.cluster);
@@ -149,6 +168,21 @@ impl StoreClient {
         number: Checkpoint,
     ) -> Result<(), SheafError> {
         self.context.backend.remove(&self.context, name, Some(number), Some(seen)).await
+    }
+
+    /// Removes checkpoint `number` of a file, which must not be the newest. It then counts as expired.
+    pub async fn remove_one(&self, name: &FileName, number: Checkpoint) -> Result<(), SheafError> {
+        self.context.backend.remove_one(&self.context, name, number).await
+    }
+
+    /// Gives checkpoint `number` of a file a `pin`. Without one, it expires like any other.
+    pub async fn set_pin(
+        &self,
+        name: &FileName,
+        number: Checkpoint,
+        pin: Option<Pin>,
+    ) -> Result<(), SheafError> {
+        self.context.backend.set_pin(&self.context, name, number, pin).await
     }
 
     /// Deletes every object that nothing needs any more.

@@ -7,9 +7,11 @@ use std::fmt::Debug;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
+use sheaf_core::aside_mark::AsideMark;
 use sheaf_core::catalog_log::{Changes, Head, History, LogEntry, LogPosition, Policy};
-use sheaf_core::folder::Format;
-use sheaf_core::records::{MaintenanceOwner, Purpose, Rendezvous};
+use sheaf_core::expiry::Pin;
+use sheaf_core::folder::{DirIdentity, Format, Place};
+use sheaf_core::records::{MaintenanceOwner, Numbers, Purpose, Rendezvous};
 use sheaf_core::roster::Roster;
 use sheaf_core::{Boot, Checkpoint, Report, RunId, ServerId, Status};
 use sheaf_format::folder::{from_file, to_file};
@@ -76,6 +78,8 @@ impl Golden {
         self.check("list", samples::described_arrays());
         self.check_second_version("index-encoded", samples::encoded_index());
         self.check_second_version("manifest-encoded", samples::encoded_manifest());
+        assert_eq!(samples::filled_manifest().encode()[2], 3);
+        self.check("manifest-filled", samples::filled_manifest());
         for (name, kept) in
             [("with-list", samples::kept_with_list(70)), ("encoded", samples::kept_encoded(70))]
         {
@@ -88,6 +92,28 @@ impl Golden {
             let mut description = samples::description();
             description.checkpoint = kept;
             self.check_second_version(&format!("description-{name}"), description);
+        }
+    }
+
+    /// Only a pin, or what it has left of the order of the numbers, keeps earlier readers out.
+    fn check_pins(&mut self) {
+        let dir = |inode| DirIdentity { inode, born: 1_800_000_000_123_456_789 };
+        let mut description = samples::description();
+        description.place = Some(Place { home: dir(7), dir: dir(u64::MAX) });
+        description.pinned_before = Numbers::of([3, 6, 9, 10].map(Checkpoint));
+        assert_eq!(description.encode()[2], 1);
+        self.check("description-placed", description.clone());
+        description.checkpoint.pin = Some(Pin::ByHand);
+        assert_eq!(description.encode()[2], 3);
+        self.check("description-pinned", description);
+
+        let mut pinned = samples::file();
+        pinned.checkpoints[0].pin = Some(Pin::KeepEvery);
+        let mut unpinned = samples::file();
+        unpinned.checkpoints[0].number = Checkpoint(unpinned.expired[0].first);
+        for (name, file) in [("file-pinned", pinned), ("file-unpinned", unpinned)] {
+            assert_eq!(file.encode()[2], 3, "{name}");
+            self.check(name, file);
         }
     }
 
@@ -152,6 +178,7 @@ impl Golden {
             boots: [].into(),
             tenures: [].into(),
             abandoned: [].into(),
+            losses: 0,
         });
         let outdated = Some("why".into());
         self.check_head(
@@ -159,7 +186,7 @@ impl Golden {
             Head {
                 ancestry: Default::default(),
                 recovery: 0,
-                aside_mark: 0,
+                aside_mark: AsideMark::default(),
                 tally: None,
                 run_bytes: None,
                 position,
@@ -187,8 +214,14 @@ impl Golden {
             ..History::default()
         };
         let records = [("files/f".into(), Some(vec![1, 2, 3])), ("runs/7".into(), None)].into();
-        let changes =
-            Changes { since: Some(position), history, policy, aside_mark: 0, copied: 0, records };
+        let changes = Changes {
+            since: Some(position),
+            history,
+            policy,
+            aside_mark: AsideMark::default(),
+            copied: 0,
+            records,
+        };
         self.check_addresses_and_aside_mark(changes.clone());
         let copy = CopyRecord { serial: 9, changes };
         let stored = self.read("copy-framed", &copy.frame(GEOMETRY.alignment));
@@ -205,14 +238,29 @@ impl Golden {
     fn check_addresses_and_aside_mark(&mut self, changes: Changes) {
         let addresses = [(ServerId(0), "s0:7400".into()), (ServerId(300), "[::1]:1".into())].into();
         let policy = changes.policy.clone().map(|policy| Policy { addresses, ..policy });
-        let aside_mark = u64::MAX - 7;
+        // These two files are of a version whose marks had no order.
+        let aside_mark = AsideMark { nonce: u64::MAX - 7, order: AsideMark::UNORDERED };
         let head = Head { policy: policy.clone(), aside_mark, ..Head::default() };
         self.check_head("head-with-addresses", head);
         let copy = CopyRecord { serial: 9, changes: Changes { policy, aside_mark, ..changes } };
         let framed = copy.frame(GEOMETRY.alignment);
         assert!(framed[CopyRecord::HEADER..].starts_with(&copy.encode()));
         self.check("copy-with-addresses", copy.clone());
-        self.check_boots(copy);
+        self.check_boots(copy.clone());
+        self.check_ordered_mark_and_losses(copy);
+    }
+
+    fn check_ordered_mark_and_losses(&mut self, mut copy: CopyRecord) {
+        copy.changes.aside_mark.order = 1_800_000_000;
+        copy.changes.policy.as_mut().unwrap().losses = 3;
+        let Changes { policy, aside_mark, .. } = copy.changes.clone();
+        self.check("head-with-ordered-mark", Head { policy, aside_mark, ..Head::default() });
+        let framed = copy.frame(GEOMETRY.alignment);
+        assert!(framed[CopyRecord::HEADER..].starts_with(&copy.encode()));
+        self.check("copy-with-ordered-mark", copy);
+        let mut open = samples::open_attempt(Purpose::Draft);
+        open.losses_before = 2;
+        self.check("attempt-after-losses", open);
     }
 
     fn check_boots(&mut self, mut copy: CopyRecord) {
@@ -277,6 +325,7 @@ fn every_golden_file_is_read_and_written_as_it_always_was() {
     golden.check_attempts();
     golden.check_folder();
     golden.check_lists_and_blocks();
+    golden.check_pins();
     golden.check_server_files();
 
     let files = fs::read_dir(folder("0.3")).unwrap();

@@ -15,7 +15,7 @@ async fn listed(rig: &Rig) -> SetAside {
 
 /// Changes the catalog as `sheaf recover --without` does.
 async fn recover(rig: &Rig) {
-    rig.site.catalog.ledger(&rig.site.host).mark_given_up(0).await.unwrap();
+    rig.site.catalog.ledger(&rig.site.host).mark_given_up(0, 0).await.unwrap();
     rig.copy_a_change().await.unwrap();
 }
 
@@ -42,6 +42,7 @@ async fn commit(site: &Site, attempt: AttemptId, number: u64, base: Option<Attem
         arrays: Default::default(),
         replaces: 0,
         lineage: None,
+        pin: None,
     };
     let add = |record: &mut File, _| {
         record.commit(&file, base, new.clone(), 1, |_| 0).map(|()| Report::default())

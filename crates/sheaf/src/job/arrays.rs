@@ -32,8 +32,9 @@ impl Job {
     /// Saves a checkpoint of all the arrays that any rank lists. A rank may list several blocks of one.
     ///
     /// If every rank lists an array, cells that none holds keep their values if the previous
-    /// checkpoint had the same arrays, and are otherwise zero. An array that some rank omits must be
-    /// covered by the others, or have a `_FillValue` for the rest.
+    /// checkpoint had the same arrays. Otherwise they have its `_FillValue`, or are zero. An array that
+    /// some rank omits must be covered by the others, or have a `_FillValue` for the rest. An array
+    /// that is saved by a map inherits nothing.
     pub fn save(&mut self, file: &str, checkpoint: Checkpoint, views: &[View<'_>]) -> Outcome {
         self.save_with(file, checkpoint, views, &Metadata::default())
     }
@@ -109,7 +110,7 @@ impl Job {
         let views = views.iter().map(|view| view.0);
         let outcome = match std::mem::take(&mut self.any_rank_has_copies) {
             true => self.load_copies_first(pinned, views),
-            false => self.load_rows(pinned, RankBlocks::new(views).rows(&pinned.arrays, |_| true)),
+            false => self.load_rows(pinned, RankBlocks::new(views).rows_to_load(&pinned.arrays)),
         };
         self.loaded = outcome.is_ok().then(|| pinned.arrays.clone());
         outcome
@@ -127,7 +128,7 @@ impl Job {
         let rows_of = |job: &Self, is_copy: bool| {
             let copies = &job.background.copies;
             let chosen = views.clone().filter(|view| copies.contain(view.region) == is_copy);
-            RankBlocks::new(chosen).rows(&pinned.arrays, |_| true)
+            RankBlocks::new(chosen).rows_to_load(&pinned.arrays)
         };
         // A block that does not fit the checkpoint must fail the call before any memory is touched.
         let others = rows_of(self, false);
