@@ -130,6 +130,7 @@ Older entries use words that the code has since dropped:
 | [ordinary-paths](ordinary-paths.md) | With `SHEAF_PATHS`, MPI itself writes a draft, which the close renames |
 | [renamed-or-in-place](renamed-or-in-place.md) | An ordinary path is renamed, or written in place beside a copy, never both |
 | [hdf5-endings](hdf5-endings.md) | A program's end commits an HDF5 file only on evidence that it is finished |
+| [refusing-in-place-of-guessing](refusing-in-place-of-guessing.md) | `H5close` never commits an unflushed file; a stripped program, a file without a copy and a doubtful list are refused |
 | [hdf5-claims](hdf5-claims.md) | Claims at rank 0, and recalls, replace the interception of messages |
 | [mpiio-against-romio](mpiio-against-romio.md) | Ordinary paths and stored files beside ROMIO, with the targets that were met and missed |
 | [job-names](job-names.md) | A job's name is random, and agreed through MPI with no collective call that could hang |

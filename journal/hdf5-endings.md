@@ -1,5 +1,7 @@
 # The end of a program commits no unfinished HDF5 file
 
+What this says of stripped programs has been [replaced by a refusal](refusing-in-place-of-guessing.md).
+
 **Problem.** HDF5 closes whatever is open in `exit` and in `MPI_Finalize`, with the same calls as `H5Fclose`. [The first fix](bugs/hdf5-exit-committed-half-a-save.md) refused such a close
 only after a status other than 0, and only if it found HDF5's shutdown flag. Four scripts still replaced a whole save with half of one: a finalize before the exit, an exit with 0,
 a stripped static HDF5, and a `thread_local` destructor. And what was refused in a store was lost.

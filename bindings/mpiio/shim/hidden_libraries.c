@@ -6,7 +6,7 @@ struct library {
     const char *name;
     /* How the name of its shared form begins. */
     const char *file;
-    /* One of its own messages, which stripping leaves. */
+    /* One of its own messages, which stripping leaves, and which no program has a reason to quote. */
     const char *text;
     /* Symbols of which one comes with that message. */
     const char *symbols[2];
@@ -16,7 +16,7 @@ static const struct library LIBRARIES[] = {
     {"HDF5", "libhdf5", "driver flush request failed", {HDF5_SHUTDOWN_FLAG}},
     {"PnetCDF", "libpnetcdf", "nonblocking put requests still pending", {"ncmpi_close"}},
     /* PnetCDF has a copy of netCDF's messages. */
-    {"netCDF", "libnetcdf", "NetCDF: HDF error", {"nc_strerror", "ncmpi_strerror"}},
+    {"netCDF", "libnetcdf", "NetCDF: Can't open HDF5 attribute", {"nc_strerror", "ncmpi_strerror"}},
 };
 
 static bool hides(void *place, const struct library *library) {

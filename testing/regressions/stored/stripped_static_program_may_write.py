@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Promise 90. Only symbols tell an unfinished save of HDF5's, netCDF's or PnetCDF's from a whole one. A stripped program that has one of
 them linked in must be refused when it opens a file for writing, be told why, and leave the last save. It must still read. A stripped
-program whose libraries are shared must save, even if it names their settings."""
+program whose libraries are shared must save, even if it quotes their settings or a usual error."""
 import shutil
 
 from hdf5_endings import HERE, ROUTES, SCRATCH, Run, compiled, hdf5_program, run, verdict
@@ -17,8 +17,8 @@ def with_text(source, text):
 
 
 # Debian has no static netCDF for MPI, so this stands in for its table of messages.
-NETCDF = 'const char *nc_strerror(int status) { return status ? "NetCDF: HDF error" : "No error"; }'
-SETTINGS = 'const char *variables[] = {"HDF5_MPI_OPT_TYPES", "PNETCDF_SAFE_MODE"};'
+NETCDF = """const char *nc_strerror(int status) { return status ? "NetCDF: Can't open HDF5 attribute" : "No error"; }"""
+SETTINGS = 'const char *variables[] = {"HDF5_MPI_OPT_TYPES", "PNETCDF_SAFE_MODE", "NetCDF: HDF error"};'
 # Each program, how it saves and reads, and the library for which it must be refused once it is stripped.
 CASES = [
     (hdf5_program("hdf5_last_steps.c", linking="static"), HDF5_STEPS, "HDF5"),
