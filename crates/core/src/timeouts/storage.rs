@@ -109,6 +109,22 @@ pub fn hung_disk(cluster: &Cluster) -> Duration {
     suspect_after(cluster)
 }
 
+/// The same for a disk whose slow operations have lately taken as long as `pace`. One operation may move several
+/// stripes, and taking that for a hang would have all the server's parts written again, on disks as slow.
+pub fn hung_disk_at(cluster: &Cluster, pace: Duration) -> Duration {
+    (hung_disk(cluster) + pace * 3).min(longest_shared_stall(cluster))
+}
+
+/// A stall this long shows a disk's pace once it has ended. A healthy disk has few of them.
+pub fn slow_disk_operation(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 8
+}
+
+/// For how long such a stall counts. It outlasts the time for which a slow disk is idle between two steps of a save.
+pub fn disk_pace_memory(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) * 75
+}
+
 /// A stall this long counts when judging whether many disks are stalling at once. It is well
 /// below [`hung_disk`], so disks that stall together are all counted before the first is hung.
 pub fn notable_stall(cluster: &Cluster) -> Duration {

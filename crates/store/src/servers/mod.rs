@@ -130,7 +130,7 @@ impl Servers {
     }
 
     fn is_out(&self, id: ServerId) -> bool {
-        self.is_down(id) || self.stalls.lock().stall(id) >= timeouts::hung_disk(&self.cluster)
+        self.is_down(id) || self.stalls.lock().time_left(id).is_none()
     }
 
     /// How many failure domains have a server in service that `counts`.
@@ -224,7 +224,7 @@ impl Servers {
     pub async fn health(&self) -> BTreeMap<ServerId, Health> {
         let mut healths = BTreeMap::new();
         let note = |id, health: Health| {
-            self.peers[&id].note_stall(health.disk_stall);
+            self.peers[&id].note_stall(&health);
             self.note_disk(id, health.disk_failure.is_some());
             healths.insert(id, health);
             false
@@ -443,12 +443,14 @@ impl Servers {
         let peer = self.peer(server).ok()?;
         peer.reconnect().await;
         if peer.is_down() {
+            tracing::debug!(%server, why = ?peer.last_error(), "a request is not sent");
             return None;
         }
-        match peer.call_within(&request, deadline_ticks).await {
-            Err(LinkError::Broken(_)) => peer.call_within(&request, deadline_ticks).await.ok(),
-            reply => reply.ok(),
-        }
+        let reply = match peer.call_within(&request, deadline_ticks).await {
+            Err(LinkError::Broken(_)) => peer.call_within(&request, deadline_ticks).await,
+            reply => reply,
+        };
+        reply.inspect_err(|why| tracing::debug!(%server, "a request has no answer: {why}")).ok()
     }
 }
 

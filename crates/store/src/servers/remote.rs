@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use sheaf_core::hedge::LastResort;
 use sheaf_core::image::Part;
 use sheaf_core::message::Request;
-use sheaf_core::message::server::{PartErrors, Probe, Read, SealOwn, ServerError};
+use sheaf_core::message::server::{Health, PartErrors, Probe, Read, SealOwn, ServerError};
 use sheaf_core::{Boot, Cluster, ServerId, timeouts};
 use sheaf_net::{Backoff, Bulk, Host, LinkError, Peer};
 
@@ -44,7 +44,7 @@ pub struct Remote {
     stalls: Arc<Mutex<Stalls>>,
     last_resort: Mutex<LastResort>,
     is_monitored: AtomicBool,
-    /// What it last said of [`Health::only_moves_stripes`](sheaf_core::message::server::Health::only_moves_stripes).
+    /// What it last said of [`Health::only_moves_stripes`].
     only_moves_stripes: AtomicBool,
     pace: Mutex<Pace>,
     /// Whether its last answer to a timed probe said that its disk has failed.
@@ -323,10 +323,12 @@ impl Remote {
     }
 
     /// Takes the stall that the server has reported to someone's probe.
-    pub(super) fn note_stall(&self, stall: Duration) {
-        let tick = timeouts::request_tick(&self.cluster);
-        self.stalls.lock().report(self.id, stall, self.host.now());
-        if stall >= tick {
+    pub(super) fn note_stall(&self, health: &Health) {
+        let mut stalls = self.stalls.lock();
+        stalls.report_pace(self.id, health.disk_pace);
+        stalls.report(self.id, health.disk_stall, self.host.now());
+        drop(stalls);
+        if health.disk_stall >= timeouts::request_tick(&self.cluster) {
             self.monitor(Duration::ZERO);
         }
     }
@@ -369,7 +371,7 @@ impl Remote {
         }
         let asked = self.host.now();
         if let Ok(health) = self.bypass.call(&Probe).await {
-            self.note_stall(health.disk_stall);
+            self.note_stall(&health);
             self.reports_failed_disk.store(health.disk_failure.is_some(), SeqCst);
             let now = self.host.now();
             self.pace.lock().note_answer(now.saturating_sub(asked), now, &self.cluster);
@@ -396,8 +398,8 @@ impl Remote {
 
     /// Probes once. Gives the time until the next probe, or `None` if the stall is over.
     async fn check_disk(&self, was_hung: &mut bool) -> Option<Duration> {
-        if let Some(stall) = self.probe().await {
-            self.note_stall(stall);
+        if let Some(health) = self.probe().await {
+            self.note_stall(&health);
         }
         let is_hung = self.is_hung();
         if is_hung && !*was_hung {
@@ -406,16 +408,14 @@ impl Remote {
         *was_hung = is_hung;
         // Under the lock, so that a stall that is reported just now finds a monitor or starts one.
         let (tick, stalls) = (timeouts::request_tick(&self.cluster), self.stalls.lock());
-        let stall = stalls.stall(self.id);
-        if stall < tick {
+        if stalls.stall(self.id) < tick {
             self.is_monitored.store(false, SeqCst);
             return None;
         }
-        let until_hung = timeouts::hung_disk(&self.cluster).checked_sub(stall);
-        Some(until_hung.map_or(tick, |left| left.clamp(tick / 8, tick)))
+        Some(stalls.time_left(self.id).map_or(tick, |left| left.clamp(tick / 8, tick)))
     }
 
-    async fn probe(&self) -> Option<Duration> {
+    async fn probe(&self) -> Option<Health> {
         let bypass = async {
             self.host.sleep(timeouts::request_tick(&self.cluster) / 2).await;
             self.bypass.call(&Probe).await
@@ -429,7 +429,7 @@ impl Remote {
         *self.quiet_since.lock() = None;
         let health = health.ok()?;
         self.only_moves_stripes.store(health.only_moves_stripes, SeqCst);
-        Some(health.disk_stall)
+        Some(health)
     }
 
     /// Fails all waiting requests, and frees the stripes that are stuck on their way to the socket.
@@ -455,7 +455,7 @@ impl Drop for MonitorOnDrop<'_> {
 
 #[cfg(test)]
 mod tests {
-    use sheaf_core::message::server::{ExpectServer, Health, Seal};
+    use sheaf_core::message::server::{ExpectServer, Seal};
     use sheaf_core::retry::Supply;
     use sheaf_core::testing::cluster;
     use sheaf_net::testing::TestMachine;

@@ -6,7 +6,9 @@
 //! that can still succeed, so they get much longer. They get that once between them, or a small
 //! call would wait that long again for each further disk that it turns to.
 //!
-//! One of those disks is the last to have work, and then stalls alone. It stays excused for as long as
+//! A disk that is slow all the time gets longer even if it stalls alone: see [`timeouts::hung_disk_at`].
+//!
+//! One of many slow disks is the last to have work, and then stalls alone. It stays excused for as long as
 //! it keeps coming back, or a long request to it would never be answered.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +22,8 @@ pub struct Stalls {
     cluster: Arc<Cluster>,
     /// The stalls that were going on at each server's last report.
     current: BTreeMap<ServerId, Duration>,
+    /// Each server's [pace](sheaf_core::message::server::Health::disk_pace), as of its last report.
+    paces: BTreeMap<ServerId, Duration>,
     /// When each server last reported a notable stall.
     last_notable: BTreeMap<ServerId, Duration>,
     /// When each server last came back from a notable stall that was excused.
@@ -28,8 +32,8 @@ pub struct Stalls {
 
 impl Stalls {
     pub fn new(cluster: &Arc<Cluster>) -> Self {
-        let (current, last_notable, last_return) = Default::default();
-        Self { cluster: cluster.clone(), current, last_notable, last_return }
+        let (current, paces, last_notable, last_return) = Default::default();
+        Self { cluster: cluster.clone(), current, paces, last_notable, last_return }
     }
 
     /// Takes a server's report.
@@ -44,6 +48,18 @@ impl Stalls {
         }
     }
 
+    /// Takes the pace in a server's report.
+    pub fn report_pace(&mut self, server: ServerId, pace: Duration) {
+        self.paces.insert(server, pace);
+    }
+
+    /// How much longer `server` may stall before its pace no longer explains that. `None` if it is past that.
+    pub fn time_left(&self, server: ServerId) -> Option<Duration> {
+        let pace = self.paces.get(&server).copied().unwrap_or_default();
+        let left = timeouts::hung_disk_at(&self.cluster, pace).saturating_sub(self.stall(server));
+        (!left.is_zero()).then_some(left)
+    }
+
     /// The stall that `server` last reported.
     pub fn stall(&self, server: ServerId) -> Duration {
         self.current.get(&server).copied().unwrap_or_default()
@@ -53,7 +69,7 @@ impl Stalls {
     pub fn is_hung(&self, server: ServerId, now: Duration) -> bool {
         let stall = self.stall(server);
         stall >= timeouts::longest_shared_stall(&self.cluster)
-            || (stall >= timeouts::hung_disk(&self.cluster)
+            || (self.time_left(server).is_none()
                 && (!self.is_excused(server, now) || self.have_many_hung()))
     }
 
@@ -119,6 +135,15 @@ mod tests {
         assert!(!is_hung(stalls(10, 1, 3)));
         assert!(is_hung(stalls(12, 3, 3)), "they are all in one failure domain");
         assert!(!is_hung(stalls(2, 1, 1)), "the other server cannot hold a group alone");
+    }
+
+    #[test]
+    fn a_disk_that_is_always_slow_gets_longer_although_it_stalls_alone() {
+        let mut stalls = stalls(10, 1, 1);
+        stalls.report_pace(ServerId(0), 2 * SECOND);
+        assert!(!stalls.is_hung(ServerId(0), Duration::ZERO));
+        stalls.report(ServerId(0), 10 * SECOND, 5 * SECOND);
+        assert!(stalls.is_hung(ServerId(0), 5 * SECOND));
     }
 
     #[test]
