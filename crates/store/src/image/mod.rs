@@ -150,8 +150,17 @@ impl Image {
         /// Extents that are read of each layer at a time.
         const BATCH: usize = 4096;
         let mut window = Extents::default();
+        // Listing all of `rest` for each window would read every later index again and again.
+        let mut reach = limit;
         while window.count() == 0 && !rest.is_empty() {
-            let (until, held) = self.list_all(rest, BATCH).await?;
+            let near = ByteRange::at(rest.start, reach.min(rest.len()));
+            reach = reach.saturating_mul(2);
+            let (until, held) = self.list_all(near, BATCH).await?;
+            let has_room = held.iter().map(|range| range.len()).sum::<u64>() < limit;
+            if has_room && until == near.end && near != rest {
+                rest.start = held.first().map_or(until, |first| first.start);
+                continue;
+            }
             rest.start = until;
             for range in held {
                 let taken = ByteRange::at(range.start, range.len().min(limit - window.bytes()));
