@@ -97,10 +97,16 @@ impl Folder {
     async fn look_at_reserve(&self) -> Reserve {
         let mut names = self.list(RESERVE_DIR).await.unwrap_or_default();
         names.sort();
-        let mut reserve = Reserve::default();
-        for name in names {
+        let look = async |name: String| {
             let path = format!("{RESERVE_DIR}/{name}");
-            match self.files.stamp(&path).await {
+            let stamp = self.files.stamp(&path).await;
+            (path, stamp)
+        };
+        // One step may look once for each file that it frees. Taken in turn, that is thousands of round trips.
+        let looks: Vec<_> = stream::iter(names).map(look).buffered(AT_ONCE).collect().await;
+        let mut reserve = Reserve::default();
+        for (path, stamp) in looks {
+            match stamp {
                 Ok(stamp) if stamp.length < FILE_BYTES => reserve.short.push(path),
                 Ok(_) => reserve.whole.push(path),
                 // Another has just released it.
