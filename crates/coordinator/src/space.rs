@@ -18,11 +18,14 @@ use sheaf_net::JoinHandle;
 use sheaf_store::GivenUp;
 
 use crate::context::Context;
+use crate::reclaim::Freed;
 
 /// It takes so many clean-ups to do all that can be done, which includes waiting for a dead job's room.
 const THOROUGH_RUNS: u32 = 2;
 /// Waste excuses a lack of room only so often. A fault that lasts makes new waste for ever.
 const MOST_WASTEFUL_RUNS: u32 = 3;
+/// So does a clean-up that has stopped early. Other programs may free a little room again and again.
+const MOST_EARLY_ENDS: u32 = 3;
 
 /// Reclaims space for one attempt, in the background.
 pub struct Cleanup {
@@ -30,8 +33,10 @@ pub struct Cleanup {
     attempt: AttemptId,
     /// The epochs whose objects no manifest will name.
     revoked: Arc<Mutex<BTreeSet<Epoch>>>,
-    running: Option<JoinHandle<()>>,
+    running: Option<JoinHandle<Freed>>,
     runs: u32,
+    /// How many of those have stopped early, because other room had come.
+    early_ends: u32,
     /// How many of those have followed waste.
     wasteful_runs: u32,
     /// Whether there has been waste since the last of them.
@@ -48,6 +53,7 @@ impl Cleanup {
             revoked: Arc::default(),
             running: None,
             runs: 0,
+            early_ends: 0,
             wasteful_runs: 0,
             has_waste: false,
             waste_freed_at: Duration::ZERO,
@@ -64,7 +70,8 @@ impl Cleanup {
 
     /// Whether `grant`, which has found no room, might have found some after a clean-up.
     pub fn excuses(&self, grant: Grant) -> bool {
-        self.runs < THOROUGH_RUNS || self.has_waste || grant.since < self.waste_freed_at
+        let has_more_to_free = self.runs < THOROUGH_RUNS + self.early_ends.min(MOST_EARLY_ENDS);
+        has_more_to_free || self.has_waste || grant.since < self.waste_freed_at
     }
 
     /// Starts to free space, unless that is under way. In a folder, the attempt writes in `dir`.
@@ -74,14 +81,16 @@ impl Cleanup {
         let is_first = !self.has_run();
         let free = async move {
             let mut freed = revoked.lock().clone();
-            if let Err(why) = context.make_room(attempt, &freed, is_first).await {
+            let made = context.make_room(attempt, &freed, is_first).await;
+            let extent = made.unwrap_or_else(|why| {
                 tracing::warn!(%attempt, "cannot free space: {why}");
-            }
+                Freed::All
+            });
             // All nodes find the store full together, so most grants are revoked after this began.
             loop {
                 let rest = &*revoked.lock() - &freed;
                 if rest.is_empty() {
-                    return;
+                    return extent;
                 }
                 freed.extend(&rest);
                 context.storage.discard(&dir, &GivenUp::grants(attempt, rest)).await;
@@ -102,7 +111,7 @@ impl Cleanup {
     /// Waits until space has been freed. Nothing is lost if the future is dropped.
     pub async fn finished(&mut self) {
         let Some(running) = &mut self.running else { return pending().await };
-        running.await;
+        self.early_ends += u32::from(running.await == Freed::PerhapsEnough);
         self.running = None;
         self.runs += 1;
         if std::mem::take(&mut self.has_waste) {

@@ -26,6 +26,7 @@ pub(crate) use self::folder::InFolder;
 pub use self::readers::Readers;
 use self::servers::OnServers;
 use crate::attempt::Attempt;
+use crate::reclaim::Freed;
 use crate::task::PlannedTask;
 use crate::{Context, StoreClient, VerifyReport};
 
@@ -202,7 +203,7 @@ pub trait Backend: Drafts + Readers {
         attempt: AttemptId,
         revoked: &BTreeSet<Epoch>,
         may_wait: bool,
-    ) -> Result<(), SheafError>;
+    ) -> Result<Freed, SheafError>;
 
     /// Waits for the space that this process has begun to free in the background.
     async fn finish_reclaiming(&self);

@@ -15,6 +15,15 @@ pub(crate) use self::round::ReclaimState;
 use self::servers::OnServers;
 use crate::Context;
 
+/// How far the making of room has gone.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Freed {
+    /// All that this try was to free is free.
+    All,
+    /// Other room has come, so a dead job's was not waited for.
+    PerhapsEnough,
+}
+
 impl Context {
     /// One round, in which the servers delete in turn over `spread`.
     pub(crate) async fn reclaim_round(
@@ -51,7 +60,7 @@ impl Context {
         attempt: AttemptId,
         revoked: &BTreeSet<Epoch>,
         is_first_try: bool,
-    ) -> Result<(), SheafError> {
+    ) -> Result<Freed, SheafError> {
         self.backend.make_room(self, attempt, revoked, is_first_try).await
     }
 
@@ -61,15 +70,22 @@ impl Context {
         attempt: AttemptId,
         revoked: &BTreeSet<Epoch>,
         is_first_try: bool,
-    ) -> Result<(), SheafError> {
+    ) -> Result<Freed, SheafError> {
         let mut state = ReclaimState::default();
         self.reclaim_round(&mut state, Scope::Cluster, Duration::ZERO).await?;
         let own = Scope::RevokedEpochs(attempt, revoked.clone());
         self.reclaim_round(&mut state, own, Duration::ZERO).await?;
         // Waiting may take a whole lease. The next try may do without a full server, and so comes first.
-        if !is_first_try && self.outwait_silent_attempts(attempt).await {
-            self.reclaim_all().await?;
+        if is_first_try {
+            return Ok(Freed::All);
         }
-        Ok(())
+        tokio::select! {
+            biased;
+            has_any_ended = self.outwait_silent_attempts(attempt) => if has_any_ended {
+                self.reclaim_all().await?;
+            },
+            () = self.until_more_room() => return Ok(Freed::PerhapsEnough),
+        }
+        Ok(Freed::All)
     }
 }

@@ -2,10 +2,12 @@
 //!
 //! What an open attempt has written or holds is not reclaimed, and a job that was killed leaves its
 //! attempt open until the lease lapses. Its restart comes sooner than that. Nobody may end the
-//! attempt early, since its job may only be paused.
+//! attempt early, since its job may only be paused. Room that comes in another way ends the wait.
 
 use std::collections::BTreeMap;
 
+use futures::future::join_all;
+use sheaf_core::message::server::MeasureRoom;
 use sheaf_core::{AttemptId, timeouts};
 
 use crate::Context;
@@ -27,6 +29,25 @@ impl Context {
         };
         self.host.timeout(timeouts::silent_attempt_wait(&self.cluster), wait).await;
         has_any_ended
+    }
+
+    /// Ends once some server has room for more stripes than it has now. One that is down has none.
+    pub(super) async fn until_more_room(&self) {
+        let before = self.rooms().await;
+        loop {
+            self.host.sleep(timeouts::stuck_attempt_tick(&self.cluster)).await;
+            let mut gains = self.rooms().await.into_iter().zip(&before);
+            if gains.any(|(now, before)| now.saturating_sub(*before) >= self.cluster.stripe) {
+                return;
+            }
+        }
+    }
+
+    /// The room of each server in service, in the order of the cluster file.
+    async fn rooms(&self) -> Vec<u64> {
+        let asked = self.cluster.in_service().map(|it| self.servers.ask(it.id, MeasureRoom));
+        let answers = join_all(Vec::from_iter(asked)).await;
+        answers.into_iter().map(Option::unwrap_or_default).collect()
     }
 
     /// How often each open attempt has been renewed, if the catalog answers.

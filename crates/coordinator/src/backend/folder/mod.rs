@@ -33,6 +33,7 @@ use sheaf_net::InjectedBug;
 
 use super::{Backend, Progress, SaveIntent};
 use crate::attempt::Attempt;
+use crate::reclaim::Freed;
 use crate::retry::RetryPolicy;
 use crate::task::PlannedTask;
 use crate::{Context, StoreClient, VerifyReport};
@@ -425,7 +426,7 @@ impl Backend for InFolder {
         attempt: AttemptId,
         revoked: &BTreeSet<Epoch>,
         may_wait: bool,
-    ) -> Result<(), SheafError> {
+    ) -> Result<Freed, SheafError> {
         // A step that fails must not keep the others from freeing what they can.
         let mut freed = match self.begun(attempt) {
             Ok((_, save)) => save.remove_revoked(revoked).await,
@@ -439,7 +440,7 @@ impl Backend for InFolder {
             self.folder.expire_overdue(context.cluster.folder.unwrap_or_default()).await;
             freed = freed.and(self.folder.empty_all_trash().await);
         }
-        evicted.and(freed)
+        evicted.and(freed).map(|()| Freed::All)
     }
 
     async fn finish_expiries(&self) {

@@ -16,6 +16,7 @@ use sheaf_format::Stored;
 use super::{Backend, Progress, SaveIntent};
 use crate::attempt::Attempt;
 use crate::client::JOB_NAME;
+use crate::reclaim::Freed;
 use crate::slow_disk::DiskSurvey;
 use crate::task::PlannedTask;
 use crate::{Context, StoreClient, VerifyReport};
@@ -224,7 +225,7 @@ impl Backend for OnServers {
         attempt: AttemptId,
         revoked: &BTreeSet<Epoch>,
         is_first_try: bool,
-    ) -> Result<(), SheafError> {
+    ) -> Result<Freed, SheafError> {
         context.reclaim_for(attempt, revoked, is_first_try).await
     }
 
