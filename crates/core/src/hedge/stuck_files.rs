@@ -8,8 +8,8 @@
 //! - Nothing here fails a save.
 //! - Beyond a few, each restart that has not yet helped doubles every limit. So a file system that has
 //!   stopped altogether gets few more files, and one that crawls is in time in the end.
-//! - That puts off a task's first restart only so far. Stuck tasks may hold all the windows of their
-//!   node, and no restart can then help until they too have begun again.
+//! - The restarts of other tasks put off a task's own only so far. Stuck tasks may hold all the windows of
+//!   their node, and no restart can then help until they too have begun again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -123,10 +123,14 @@ impl StuckFiles {
         let free_restarts = finished.min(2) + finished / TASKS_PER_RESTART;
         let doublings = self.restarts.values().sum::<usize>().saturating_sub(free_restarts);
         let doubled = limit.saturating_mul(1 << doublings.min(MOST_DOUBLINGS));
-        match self.has_any_restarted && !self.has_restarted(task) {
-            true => doubled.min(usual_limit * MOST_DELAY_OF_FIRST_RESTART).max(least),
-            false => doubled,
+        if !self.has_any_restarted {
+            return doubled;
         }
+        // The usual task may itself have waited for windows, so a multiple alone could be many minutes.
+        let first = (usual_limit * MOST_DELAY_OF_FIRST_RESTART)
+            .min(usual_limit + timeouts::FOLDER_LONGEST_RESTART_DELAY);
+        let own_restarts = self.restarts.get(&task).copied().unwrap_or_default();
+        doubled.min(first.saturating_mul(1 << own_restarts.min(MOST_DOUBLINGS))).max(least)
     }
 
     fn unmeasured_limit(&self, running: Running) -> Duration {
@@ -207,11 +211,18 @@ mod tests {
     }
 
     #[test]
-    fn only_a_task_that_has_begun_again_waits_ever_longer() {
+    fn only_its_own_restarts_make_a_task_wait_ever_longer() {
         let mut files = after(8, 2 * SECOND);
-        (8..19).for_each(|task| files.restarted(task));
+        (8..19).chain([9, 9]).for_each(|task| files.restarted(task));
         let limit = |task| files.limit(task, TASK, Running { tasks: 8, bytes: TASK });
-        assert_eq!([8, 19].map(|task| limit(task).as_secs_f64().round()), [768.0, 48.0]);
+        assert_eq!([19, 8, 9].map(|task| limit(task).as_secs_f64().round()), [48.0, 96.0, 384.0]);
+    }
+
+    #[test]
+    fn tasks_that_have_waited_in_a_jam_do_not_put_off_a_first_restart_for_minutes() {
+        let mut files = after(8, 30 * SECOND);
+        (8..19).for_each(|task| files.restarted(task));
+        assert_eq!(seconds(&files, 8), 105.0);
     }
 
     #[test]

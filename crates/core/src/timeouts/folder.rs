@@ -78,6 +78,10 @@ pub const FOLDER_LATE_CALL: Duration = Duration::from_secs(1);
 /// The same while too few tasks have ended to compare it with.
 pub const FOLDER_FIRST_LATE_CALL: Duration = Duration::from_secs(10);
 
+/// The most by which the restarts of other tasks put off a task's first. A file system that stalls for less
+/// makes few tasks begin again.
+pub const FOLDER_LONGEST_RESTART_DELAY: Duration = Duration::from_secs(60);
+
 /// How often a save looks for such calls.
 pub const FOLDER_LATE_CALL_CHECK: Duration = Duration::from_millis(100);
 
