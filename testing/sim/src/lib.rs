@@ -120,8 +120,16 @@ pub enum Scenario {
     ShortStall,
     /// Every disk crawls, and perhaps one aggregator or server is lost. No call may be refused.
     Crawling,
+    /// Every disk crawls, and one at a time stalls for a few stripes' time.
+    UnevenCrawl,
+    /// Disks are full for a few seconds, just after another job has died in its save.
+    RoomReturns,
     /// Calls of minutes, with idle nodes and no room to spare, each meet one routine fault.
     LongCalls,
+    /// As `LongCalls`, where a save has no more time than a restart.
+    TimedLongCalls,
+    /// As `LongCalls`, where the disks have no room for indexes and trailers beyond what the guide asks for.
+    TightLongCalls,
     /// Jobs and drafts under faults, on a cluster with groups of 16+2.
     Wide,
     /// As `Jobs`, where ranks have so many bytes that they write and read them in strands.
@@ -146,6 +154,8 @@ pub enum Scenario {
     OneRoll,
     /// A node is cut off from the aggregators, which must go on with the other nodes.
     SilentNode,
+    /// As `SilentNode`, where the save gets no time of its own for reading back.
+    TimedSilentNode,
     /// A job's nodes are out in turn, or their connections are reset or stuck, or one of them dies.
     Outages,
     /// A node loses power as it sends something, and is back just before it would be given up.
@@ -164,6 +174,10 @@ pub enum Scenario {
     StuckTarget,
     /// As `StuckTarget`, where each task writes dozens of files.
     StuckLongTasks,
+    /// A draft begins as a copy of a checkpoint of many files, in a distant folder that `SHEAF_FROM` names.
+    CopiedBase,
+    /// A draft begins in a distant folder that is full, and that has a dead job's draft.
+    FullAtOpen,
     /// A large job leaves while the expiry after its last save is under way.
     LateExpiry,
     /// Two jobs save over one checkpoint in a folder, and one is paused when it gets the turn.
@@ -303,6 +317,10 @@ pub fn simulate(
     notice_broken_invariants();
     let rng = SharedRng::new(seed);
     let mut cluster = world::draw_cluster(&rng);
+    let has_long_calls = matches!(
+        scenario,
+        Scenario::LongCalls | Scenario::TimedLongCalls | Scenario::TightLongCalls
+    );
     match scenario {
         Scenario::Retiring => world::add_retired_server(&mut cluster),
         Scenario::DeadAggregators => {
@@ -320,6 +338,8 @@ pub fn simulate(
         | Scenario::ShortOutages
         | Scenario::StuckTarget
         | Scenario::StuckLongTasks
+        | Scenario::CopiedBase
+        | Scenario::FullAtOpen
         | Scenario::LateExpiry
         | Scenario::PurgedClose
         | Scenario::PurgedSave
@@ -357,7 +377,7 @@ pub fn simulate(
         Scenario::LostChanges => cluster = scripted::lost_changes::cluster(&rng, &cluster),
         Scenario::Unverified => cluster = scripted::unverified::cluster(&cluster),
         Scenario::TooFew if rng.one_in(2) => cluster = scripted::too_few::cluster(&rng),
-        Scenario::SlowFirstTry | Scenario::DeadAndCrawling => {
+        Scenario::SlowFirstTry | Scenario::DeadAndCrawling | Scenario::RoomReturns => {
             cluster = world::plain_cluster(3, 2, 1, 64)
         }
         Scenario::HungAndPaused | Scenario::PausedRefusal => {
@@ -372,10 +392,14 @@ pub fn simulate(
         Scenario::TwoLacks | Scenario::UnsealedDraft => {
             cluster = world::plain_cluster(8, 1, 1, 256)
         }
-        Scenario::ShortStall => cluster = world::plain_cluster(4, 2, 1, 4096),
-        Scenario::LongCalls => cluster = scripted::long_calls::cluster(&rng),
+        Scenario::ShortStall | Scenario::UnevenCrawl => {
+            cluster = world::plain_cluster(4, 2, 1, 4096)
+        }
+        _ if has_long_calls => cluster = scripted::long_calls::cluster(&rng),
         Scenario::Crawling => cluster = scripted::crawling::cluster(&rng),
-        Scenario::SilentNode => cluster = scripted::silent_node::cluster(&rng),
+        Scenario::SilentNode | Scenario::TimedSilentNode => {
+            cluster = scripted::silent_node::cluster(&rng)
+        }
         _ => {}
     }
     let needs_aggregators = matches!(
@@ -391,7 +415,7 @@ pub fn simulate(
     }
     let world = World::new(rng, Arc::new(cluster), bug);
     let has_large_shares =
-        matches!(scenario, Scenario::Strands | Scenario::FolderStrands | Scenario::LongCalls);
+        has_long_calls || matches!(scenario, Scenario::Strands | Scenario::FolderStrands);
     world.has_large_shares.store(has_large_shares, Relaxed);
     let has_many_nodes =
         matches!(scenario, Scenario::Regrid | Scenario::FolderRegrid | Scenario::SeparateRegrid);

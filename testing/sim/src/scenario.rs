@@ -11,7 +11,7 @@ use sheaf_net::Host;
 
 use crate::after_faults::check_after_faults;
 use crate::faults::FaultInjector;
-use crate::folder::{privacy, surroundings};
+use crate::folder::{distant, privacy, surroundings};
 use crate::lanes::{LANES, run_drafts, run_lane};
 use crate::pattern::File;
 use crate::phase::Phase;
@@ -80,6 +80,8 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
         }
         Scenario::ShortOutages => return crate::folder::short_outages::play(&world).await,
         Scenario::ExpiringGoal => return crate::folder::expiring_goal::play(&world).await,
+        Scenario::CopiedBase => return distant::copy_base(&world).await,
+        Scenario::FullAtOpen => return distant::open_when_full(&world).await,
         Scenario::NewWay => return surroundings::new_way(&world).await,
         Scenario::Privacy => return privacy::play(&world).await,
         Scenario::EarlyReader => return surroundings::early_reader(&world).await,
@@ -129,7 +131,9 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
             return rolling_restart::play(world, host, scenario).await;
         }
         Scenario::UnsealedDraft => return crate::scripted::unsealed_draft::play(world, host).await,
-        Scenario::SilentNode => return silent_node::play(world, host).await,
+        Scenario::SilentNode | Scenario::TimedSilentNode => {
+            return silent_node::play(world, host, scenario).await;
+        }
         Scenario::Outages => return outages::play(world).await,
         Scenario::Reboot => return outages::reboot(world).await,
         Scenario::TwoDeaths => return outages::two_deaths(world).await,
@@ -153,7 +157,11 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
             return crate::scripted::late_ends::crawl_through_aggregators(world).await;
         }
         Scenario::ShortStall => return crawling::stall_briefly(world).await,
-        Scenario::LongCalls => return crate::scripted::long_calls::play(world).await,
+        Scenario::UnevenCrawl => return crawling::stall_in_turn(world).await,
+        Scenario::RoomReturns => return crate::scripted::room_returns::play(world).await,
+        Scenario::LongCalls | Scenario::TimedLongCalls | Scenario::TightLongCalls => {
+            return crate::scripted::long_calls::play(world, scenario).await;
+        }
         Scenario::Crawling => return crawling::play(world).await,
         Scenario::Closes => return crate::closes::play(world, host, false).await,
         Scenario::RemovedCloses => return crate::closes::play(world, host, true).await,

@@ -142,7 +142,17 @@ fn saves_go_on_whichever_files_a_stuck_target_holds() {
 
 #[test]
 fn a_task_of_many_files_gets_past_a_stuck_target() {
-    common::holds(Scenario::StuckLongTasks, 40, "revoked");
+    common::holds(Scenario::StuckLongTasks, 300, "revoked");
+}
+
+#[test]
+fn a_draft_begins_in_time_from_a_checkpoint_of_many_files_in_another_folder() {
+    common::holds(Scenario::CopiedBase, 20, "copied bases");
+}
+
+#[test]
+fn an_open_in_a_full_folder_is_refused_in_time_beside_a_dead_jobs_draft() {
+    common::holds(Scenario::FullAtOpen, 20, "begin Err(NoSpace)");
 }
 
 #[test]

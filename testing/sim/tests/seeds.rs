@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::known::{Failure, KnownSeed, surprises};
+use common::known::{CRAWLING_AGGREGATOR, Failure, surprises};
 use common::{catches, holds, holds_but_for};
 use sheaf_net::{InjectedBug, Step};
 use sheaf_sim::Scenario::{
@@ -76,6 +76,24 @@ fn calls_of_minutes_survive_routine_faults_with_no_room_to_spare() {
 }
 
 #[test]
+#[should_panic = "known issue"]
+fn a_save_of_minutes_takes_no_longer_than_a_restart() {
+    holds_but_for(Scenario::TimedLongCalls, 10, Failure(Promise::Progress, "a call took"));
+}
+
+/// About one seed in eight shows it.
+#[test]
+#[should_panic = "known issue"]
+fn calls_of_minutes_need_no_more_room_than_their_bytes_and_parity() {
+    holds_but_for(Scenario::TightLongCalls, 100, Failure(Promise::Progress, "status: NoSpace"));
+}
+
+#[test]
+fn a_save_that_waits_for_a_dead_jobs_room_goes_on_when_other_room_comes() {
+    holds(Scenario::RoomReturns, 50, "status Ok");
+}
+
+#[test]
 fn every_promise_holds_in_restarts_on_other_grids() {
     let listed = "\
         scattered, updates scattered, cleared before scattering, letters relayed, revoked, \
@@ -127,6 +145,12 @@ fn a_draft_survives_a_lost_disk_after_a_loss_of_power_before_a_seal() {
 #[test]
 fn a_silent_node_holds_up_only_its_own_cells() {
     holds(SilentNode, 50, "revoked");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_save_ends_as_soon_as_a_silent_nodes_own_cells_are_written() {
+    holds_but_for(Scenario::TimedSilentNode, 10, Failure(Promise::Progress, "after its syncs"));
 }
 
 #[test]
@@ -322,6 +346,11 @@ fn a_call_that_is_only_slow_is_never_refused() {
 }
 
 #[test]
+fn a_disk_that_is_always_slow_is_not_given_up_for_one_long_operation() {
+    holds(Scenario::UnevenCrawl, 30, "status Ok");
+}
+
+#[test]
 fn every_injected_bug_is_caught_by_the_promise_that_it_breaks() {
     for bug in InjectedBug::ALL {
         let scenario = match bug {
@@ -373,20 +402,19 @@ fn a_seed_replays_exactly_on_another_thread() {
 }
 
 #[test]
-fn a_known_seed_must_fail_in_its_own_way_and_excuses_no_other() {
-    let known = [KnownSeed(Jobs, 7, Failure(Promise::Progress, "a call took"))];
-    let count = |scenario, seeds, failed: &[(u64, Promise, &str)]| {
-        let violations = failed.iter().map(|&(seed, promise, words)| {
-            (seed, Violation { promise, at: Default::default(), description: words.into() })
+fn an_open_bug_excuses_only_a_few_seeds_that_show_its_own_evidence() {
+    let count = |seeds, failed: &[(Promise, &str)]| {
+        let violations = failed.iter().map(|&(promise, words)| Violation {
+            promise,
+            at: Default::default(),
+            description: words.into(),
         });
-        surprises(&known, scenario, seeds, violations.collect()).len()
+        surprises(seeds, (0..).zip(violations).collect()).len()
     };
-    let late = |seed| (seed, Promise::Progress, "a call took 70s");
-    assert_eq!(count(Jobs, 0..10, &[late(7)]), 0);
-    assert_eq!(count(Jobs, 0..5, &[]), 0);
-    assert_eq!(count(Jobs, 0..10, &[]), 1);
-    assert_eq!(count(Jobs, 0..10, &[late(7), late(8)]), 1);
-    assert_eq!(count(Drafts, 0..10, &[late(7)]), 1);
-    assert_eq!(count(Jobs, 0..10, &[(7, Promise::Progress, "it hangs")]), 2);
-    assert_eq!(count(Jobs, 0..10, &[(7, Promise::Durable, "a call took 70s")]), 2);
+    let Failure(promise, evidence) = CRAWLING_AGGREGATOR;
+    assert_eq!(count(10, &[(promise, evidence)]), 0);
+    assert_eq!(count(1000, &[(promise, evidence); 2]), 0);
+    assert_eq!(count(1000, &[(promise, evidence); 3]), 3);
+    assert_eq!(count(1000, &[(promise, evidence), (promise, "a call took 70s, 10s too long")]), 1);
+    assert_eq!(count(1000, &[(Promise::Durable, evidence)]), 1);
 }

@@ -3,13 +3,12 @@
 #[allow(dead_code, reason = "nothing here must hold yet")]
 mod common;
 
-use common::known::Failure;
-use sheaf_sim::{Promise, Scenario};
+use common::known::CRAWLING_AGGREGATOR;
+use sheaf_sim::Scenario;
 
-/// About one seed in 200 shows it.
+/// About one seed in 100 shows it.
 #[test]
 #[should_panic = "known issue"]
 fn a_call_whose_only_aggregator_crawls_succeeds_or_is_refused_in_time() {
-    let late = Failure(Promise::Progress, "a call took");
-    common::holds_but_for(Scenario::CrawlingAggregator, 3000, late);
+    common::holds_but_for(Scenario::CrawlingAggregator, 3000, CRAWLING_AGGREGATOR);
 }

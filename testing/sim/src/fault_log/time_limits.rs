@@ -31,6 +31,8 @@ const ELECTION: Duration = Duration::from_secs(2);
 const PAUSES: Duration = Duration::from_secs(18);
 /// The most round trips in a row that a simulated call needs of an aggregator, with those of the calls before it.
 const ROUND_TRIPS: u32 = 100;
+/// With this much delay each way, the answer to a ping can come after its link has been given up.
+const SILENCING_DELAY: Duration = Duration::from_millis(1500);
 /// The longest that a save may take at full size, by `docs/benchmarking.md`.
 const CEILING: Duration = Duration::from_secs(240);
 
@@ -135,6 +137,23 @@ impl FaultLog {
         })
     }
 
+    /// Whether a call had to use an aggregator that was so slow that its links fell silent, and for at least the
+    /// time by which it has missed its `deadline`. This excuses nothing. It only names an open bug.
+    pub fn is_late_for_crawling_aggregator(
+        &self,
+        entered: Duration,
+        deadline: Duration,
+        now: Duration,
+    ) -> bool {
+        let crawls = |fault: &LoggedFault| {
+            matches!(fault.site, Site::Aggregator(_))
+                && fault.delay() >= SILENCING_DELAY
+                && fault.until > entered
+        };
+        self.any(crawls)
+            && self.time_with_only_slow_aggregators(entered, now) >= now.saturating_sub(deadline)
+    }
+
     /// For how long a call between two moments had to use something that was slow.
     fn time_slowed(&self, from: Duration, until: Duration) -> Duration {
         self.time_with_slow_servers(from, until) + self.time_with_only_slow_aggregators(from, until)
@@ -232,6 +251,25 @@ mod tests {
         assert_eq!(deadline_with_slow_aggregator(Ended::Otherwise, 50), Some(80 * SECOND));
         assert_eq!(deadline_with_slow_aggregator(Ended::Otherwise, 190), Some(130 * SECOND));
         assert_eq!(deadline_with_slow_aggregator(Ended::Refused, 50), Some(LONGEST_CALL));
+    }
+
+    #[test]
+    fn only_an_aggregator_that_crawls_and_must_be_used_is_named_for_a_late_call() {
+        let is_named = |delay, other_down_for: u32| {
+            let log = FaultLog::new(Arc::new(plain_cluster(8, 2, 1, 64)));
+            let began = Duration::ZERO;
+            log.add(Site::Aggregator(AggregatorId(0)), Effect::Slowed(delay), began, FOR_EVER);
+            log.add(
+                Site::Aggregator(AggregatorId(1)),
+                Effect::Impaired,
+                began,
+                other_down_for * SECOND,
+            );
+            log.is_late_for_crawling_aggregator(began, REFUSAL, 80 * SECOND)
+        };
+        assert!(is_named(2 * SECOND, 20));
+        assert!(!is_named(2 * SECOND, 19));
+        assert!(!is_named(SECOND, 80));
     }
 
     #[test]

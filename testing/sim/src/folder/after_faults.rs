@@ -10,7 +10,7 @@ use sheaf_core::folder::{
     FEW_FILES, JOBS_DIR, OWN_DIR, RESERVE_DIR, RUNS_DIR, damage_note, flat_image, object_path,
     parse_object, rot_note,
 };
-use sheaf_core::{ByteRange, Checkpoint, ObjectId};
+use sheaf_core::{Checkpoint, ObjectId};
 use sheaf_folder::Folder;
 use sheaf_fs::parent_dir;
 use sheaf_net::Host;
@@ -27,11 +27,6 @@ use crate::world::{Damage, ROOT, World};
 /// for a wrong clock.
 const WAITS: [Duration; 2] = [Duration::from_secs(22 * 60), Duration::from_secs(31 * 86_400)];
 
-/// At the highest latency that is drawn, one node reads under 200 stripes a second. With a larger file it
-/// would break the limit of 30 s for a call, although nothing is wrong.
-const MOST_STRIPES_FOR_ONE_READER: u64 = 4096;
-const READERS_OF_LARGE_FILE: u64 = 12;
-
 async fn run_job(world: &Arc<World>, plans: Vec<Plan>) {
     Job::start(world, LANE, Script::Fixed(plans)).ended().await;
 }
@@ -39,13 +34,7 @@ async fn run_job(world: &Arc<World>, plans: Vec<Plan>) {
 fn read(world: &World, file: &File, image: Option<&Arc<Image>>) -> Plan {
     let number = image.map(|image| image.number);
     let size = image.map_or(0, |image| image.size());
-    let is_large = file.limit > MOST_STRIPES_FOR_ONE_READER * world.cluster.stripe;
-    let ranks = if is_large { READERS_OF_LARGE_FILE } else { 1 };
-    let share = size.div_ceil(ranks);
-    let start_of = |rank: u64| size.min(rank * share);
-    let block = |rank| vec![ByteRange::new(start_of(rank), start_of(rank + 1))];
-    let layout = (0..ranks).map(block).collect();
-    Plan { layout, ..Plan::whole(&world.rng, file, Verb::Load(number), size) }
+    Plan::whole(&world.rng, file, Verb::Load(number), size)
 }
 
 /// All faults have healed. Every checkpoint reads, and short jobs free what dead ones have left.

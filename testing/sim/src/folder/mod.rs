@@ -6,6 +6,7 @@
 mod after_faults;
 pub mod closed_after_commit;
 mod commands;
+pub mod distant;
 pub mod expiring_goal;
 pub mod failing_twice;
 mod faults;

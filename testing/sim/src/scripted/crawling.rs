@@ -37,7 +37,6 @@ pub async fn play(world: &Arc<World>) {
     let save = |number| plan(Verb::Save { number: Checkpoint(number), inherit: true });
     run(world, save(1)).await;
 
-    // A disk that finishes nothing for 4 s has hung.
     let for_a_stripe = Duration::from_millis(rng.within(500..=3000));
     world.servers().into_iter().for_each(|site| world.throttle_in_order(site, for_a_stripe));
     // Promise 7 does not say how soon such a call succeeds.
@@ -80,6 +79,31 @@ pub async fn stall_briefly(world: &Arc<World>) {
         world.sleep(10 * SECOND).await;
     };
     tokio::join!(biased; stall, run(world, load));
+}
+
+/// Every disk crawls, and one at a time takes a few stripes' time over one operation. Each such stall would be
+/// a hang on a quick disk. Here the save must not give up the server, since the next stall comes before it is done.
+pub async fn stall_in_turn(world: &Arc<World>) {
+    const FOR_A_STRIPE: Duration = Duration::from_millis(1500);
+    const STALL: Duration = Duration::from_secs(6);
+    const BETWEEN_STALLS: Duration = Duration::from_secs(20);
+    let file = File::dense("climate", 192 * world.cluster.stripe);
+    let servers = world.servers();
+    servers.iter().for_each(|site| world.throttle_in_order(*site, FOR_A_STRIPE));
+    world.fault_log.add_queue(FOR_EVER);
+    let stall = async {
+        for site in servers.iter().cycle() {
+            world.sleep(BETWEEN_STALLS).await;
+            // This is not in the fault log, where it would excuse a refusal.
+            let _stall = world.conditions.impose(Condition::Hung(*site, None));
+            world.sleep(STALL).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = stall => {}
+        () = run(world, in_blocks(world, &file, RANKS).incompressible()) => {}
+    }
 }
 
 /// The fault lasts until this is dropped.

@@ -9,13 +9,13 @@ use sheaf_net::Step;
 
 use super::in_blocks;
 use super::outages::{node, pause};
-use crate::Promise;
 use crate::fault_log::Effect;
 use crate::job::{Job, Script};
 use crate::pattern::{File, Plan, Verb};
 use crate::rng::SharedRng;
 use crate::times::{FOR_EVER, SECOND};
 use crate::world::{Condition, Death, Site, Trigger, World, plain_cluster};
+use crate::{Promise, Scenario};
 
 const SERVERS: u16 = 10;
 const BUSY_RANKS: u64 = 6;
@@ -40,17 +40,28 @@ enum Case {
     PausedAggregator,
 }
 
+impl Case {
+    /// Whether strands go on where they were after this fault.
+    fn keeps_work(self) -> bool {
+        matches!(self, Self::NoFault | Self::PausedNode | Self::Resets)
+    }
+}
+
 /// A stripe stands for 1 MiB. Without separate aggregators, the save is written in strands.
 pub fn cluster(rng: &SharedRng) -> Cluster {
     Cluster { keep: 1, ..plain_cluster(SERVERS, rng.pick(&[0, 0, 3]), 1, 4096) }
 }
 
-pub async fn play(world: &Arc<World>) {
+pub async fn play(world: &Arc<World>, scenario: Scenario) {
     use Case::*;
     let file = File::dense("climate", (STRIPES + 1) * world.cluster.stripe);
     let first = uneven_save(world, &file);
     must_succeed(world, first.clone()).await;
-    limit_disks(world);
+    let checkpoint = match scenario {
+        Scenario::TightLongCalls => size_by_the_guide(world, &file),
+        _ => measured_size(world),
+    };
+    limit_disks(world, checkpoint);
 
     world.servers().into_iter().for_each(|site| world.throttle_in_order(site, STRIPE_TIME));
     // Promise 7 does not say how soon such a call succeeds.
@@ -60,18 +71,27 @@ pub async fn play(world: &Arc<World>) {
     if !world.aggregators().is_empty() {
         cases.extend([KilledAggregator, PausedAggregator].repeat(3));
     }
+    match scenario {
+        Scenario::TimedLongCalls => cases.retain(|case| case.keeps_work()),
+        // These have parts rebuilt, which takes the most room.
+        Scenario::TightLongCalls => cases.extend([PausedServer, WipedServer].repeat(4)),
+        _ => {}
+    }
     let server = world.rng.pick(&world.servers());
     let case = world.rng.pick(&cases);
     world.count(format!("case {case:?}"));
     for verb in [Verb::Save { number: Checkpoint(2), inherit: false }, Verb::Load(None)] {
         // A save is written, and then read back.
-        let passes = if matches!(verb, Verb::Save { .. }) { 2 } else { 1 };
+        let passes = if matches!(verb, Verb::Save { .. }) && scenario != Scenario::TimedLongCalls {
+            2
+        } else {
+            1
+        };
         let call = must_succeed(world, Plan { verb, ..first.clone() });
         let ((), took) = tokio::join!(biased; inject(world, case, server), call);
         tracing::info!("TIMED: {case:?}: {took:.2?}");
         // A node that began again after a late fault would take longer.
-        let keeps_work =
-            matches!(case, NoFault | PausedNode | Resets) && world.aggregators().is_empty();
+        let keeps_work = case.keeps_work() && world.aggregators().is_empty();
         if keeps_work && took > passes * CALL_TIME * 5 / 4 {
             world.violate(Promise::Progress, format!("with {case:?}, a call took {took:?}"));
         }
@@ -89,13 +109,23 @@ fn uneven_save(world: &World, file: &File) -> Plan {
     Plan { layout: busy.chain(idle).collect(), ..in_blocks(world, file, 1) }.incompressible()
 }
 
-/// Leaves room for two checkpoints, one server's share and the reserve. The first is measured, since indexes and
-/// trailers do not shrink with the simulation's stripes.
-fn limit_disks(world: &World) {
+/// What a checkpoint of `file` takes with its parity.
+fn size_by_the_guide(world: &World, file: &File) -> u64 {
+    let width = world.cluster.width() as u64;
+    file.limit * (width + u64::from(world.cluster.parity)) / width
+}
+
+/// What the first checkpoint has taken. That is more, since indexes and trailers do not shrink with the
+/// simulation's stripes.
+fn measured_size(world: &World) -> u64 {
+    world.cluster.servers.iter().map(|server| world.disk(server.id).used()).sum()
+}
+
+/// Leaves room for two checkpoints of so many `bytes`, one server's share and the reserve.
+fn limit_disks(world: &World, bytes: u64) {
     let stripe = world.cluster.stripe;
-    let first: u64 = world.cluster.servers.iter().map(|server| world.disk(server.id).used()).sum();
-    tracing::info!("the first checkpoint takes {} stripes", first / stripe);
-    let share = 2 * first / u64::from(SERVERS - 1);
+    tracing::info!("a checkpoint gets {} stripes", bytes / stripe);
+    let share = 2 * bytes / u64::from(SERVERS - 1);
     for server in &world.cluster.servers {
         let disk = world.disk(server.id);
         disk.limit(Some(share + share / 64 + stripe));

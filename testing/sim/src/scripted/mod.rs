@@ -19,6 +19,7 @@ pub mod outages;
 pub mod paused_rank;
 pub mod recovery;
 pub mod rolling_restart;
+pub mod room_returns;
 pub mod silent_node;
 pub mod stalled_jobs;
 pub mod too_few;

@@ -8,10 +8,10 @@ use sheaf_core::Cluster;
 use sheaf_net::{Host, Step};
 
 use super::{in_blocks, next_seal, run};
-use crate::Promise;
 use crate::pattern::File;
 use crate::rng::SharedRng;
 use crate::world::{Condition, Site, Trigger, World, plain_cluster};
+use crate::{Promise, Scenario};
 
 const NODES: u64 = 8;
 /// With these, a save without a fault writes for eight seconds, or one for each node.
@@ -27,7 +27,7 @@ pub fn cluster(rng: &SharedRng) -> Cluster {
     plain_cluster(10, rng.within(1..=3) as u16, 1, 2048)
 }
 
-pub async fn play(world: &Arc<World>, host: &Host) {
+pub async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
     world.set_latency(Duration::from_micros(100));
     world.servers().into_iter().for_each(|site| world.throttle(site, FOR_A_STRIPE));
     let file = File::dense("climate", STRIPES * world.cluster.stripe);
@@ -53,7 +53,9 @@ pub async fn play(world: &Arc<World>, host: &Host) {
         world.violate(Promise::Progress, format!("the save was synced {took:?} after the cut"));
     }
     let reading = ended.saturating_sub(sealed);
-    if took + reading > AFTER_THE_CUT + READ_BACK {
+    let for_reading =
+        if scenario == Scenario::TimedSilentNode { Duration::ZERO } else { READ_BACK };
+    if took + reading > AFTER_THE_CUT + for_reading {
         world.violate(Promise::Progress, format!("the save ended {reading:?} after its syncs"));
     }
 }

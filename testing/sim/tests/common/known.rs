@@ -1,22 +1,21 @@
 //! The failures that are expected while their bugs are open. Each has a line in `docs/bugs.md`.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
-use sheaf_sim::{Promise, Scenario, Violation};
+use sheaf_sim::{Promise, Violation};
 
-/// The seeds that meet an open bug, in scenarios that otherwise hold.
-pub const KNOWN_SEEDS: &[KnownSeed] = &[
-    KnownSeed(Scenario::Drafts, 1666, Failure(Promise::Progress, "a call took 32.")),
-    KnownSeed(Scenario::StuckLongTasks, 6, Failure(Promise::Progress, "it hangs")),
-];
+/// The judge says this only if the faults in its log bear it out.
+pub const CRAWLING_AGGREGATOR: Failure =
+    Failure(Promise::Progress, "too long, with no aggregator but one that crawls");
+
+/// The open bugs that random faults meet now and then. Each has a scenario that is expected to fail.
+const OPEN_BUGS: [Failure; 1] = [CRAWLING_AGGREGATOR];
+/// Besides the first, one seed in so many may meet those. If more do, something else has gone wrong.
+const SEEDS_PER_OPEN_BUG: u64 = 1000;
 
 /// How an open bug shows: the promise that it breaks, and some words of the description.
 #[derive(Debug, Clone, Copy)]
 pub struct Failure(pub Promise, pub &'static str);
-
-/// A seed of a scenario, which must fail in just this way.
-pub struct KnownSeed(pub Scenario, pub u64, pub Failure);
 
 impl Failure {
     pub fn matches(self, violation: &Violation) -> bool {
@@ -24,23 +23,12 @@ impl Failure {
     }
 }
 
-/// Describes each way in which the `violations` of some `seeds` differ from those that are `known`.
-pub fn surprises(
-    known: &[KnownSeed],
-    scenario: Scenario,
-    seeds: Range<u64>,
-    mut violations: BTreeMap<u64, Violation>,
-) -> Vec<String> {
-    let mut surprises = Vec::new();
-    let was_run = |known: &&KnownSeed| known.0 == scenario && seeds.contains(&known.1);
-    for KnownSeed(_, seed, failure) in known.iter().filter(was_run) {
-        if violations.get(seed).is_some_and(|violation| failure.matches(violation)) {
-            violations.remove(seed);
-        } else {
-            surprises.push(format!("seed {seed} is in KNOWN_SEEDS, but did not show {failure:?}"));
-        }
+/// Describes the `violations` of so many `seeds`, but for those that an open bug explains.
+pub fn surprises(seeds: u64, mut violations: BTreeMap<u64, Violation>) -> Vec<String> {
+    let is_known = |violation: &Violation| OPEN_BUGS.iter().any(|bug| bug.matches(violation));
+    let known = violations.values().filter(|violation| is_known(violation)).count() as u64;
+    if known <= 1 + seeds / SEEDS_PER_OPEN_BUG {
+        violations.retain(|_, violation| !is_known(violation));
     }
-    let describe = |(seed, violation)| format!("seed {seed}: {violation}");
-    surprises.extend(violations.iter().map(describe));
-    surprises
+    violations.iter().map(|(seed, violation)| format!("seed {seed}: {violation}")).collect()
 }

@@ -1,7 +1,7 @@
 //! What the tests of a cluster and of a folder both ask of a range of seeds.
 //!
 //! Almost any change to Sheaf turns a seed into another run. So each test should pass from any first
-//! seed, and an open bug gets a scenario of its own. Until then its seed can be listed in [`known`].
+//! seed, and an open bug gets a scenario of its own. If other scenarios meet it too, [`known`] lists its evidence.
 
 pub mod known;
 
@@ -11,7 +11,10 @@ use clap::ValueEnum;
 use sheaf_net::InjectedBug;
 use sheaf_sim::{Promise, Scenario, simulate, sweep};
 
-use self::known::{Failure, KNOWN_SEEDS, surprises};
+use self::known::{Failure, surprises};
+
+/// What fewer seeds reach may be missed by chance once they are drawn anew. It needs more seeds, or a scenario.
+const SAFELY_REACHED: u64 = 10;
 
 /// The number in an environment variable, if that is set.
 fn setting(name: &str) -> Option<u64> {
@@ -33,12 +36,18 @@ pub fn holds(scenario: Scenario, count: u64, listed: &str) {
     assert!(percent > 0, "SHEAF_TEST_SEED_PERCENT must be at least 1");
     let seeds = seeds((count * percent).div_ceil(100));
     // It does not stop at a failure, so that one run names all the seeds that fail.
-    let sweep = sweep(scenario, seeds.clone(), None, usize::MAX);
+    let sweep = sweep(scenario, seeds, None, usize::MAX);
     println!("{sweep}");
-    let mut problems = surprises(KNOWN_SEEDS, scenario, seeds, sweep.violations);
+    let mut problems = surprises(sweep.seeds, sweep.violations);
     let is_missed = |what: &&str| percent >= 100 && !sweep.coverage.contains_key(*what);
     for what in listed.split(", ").filter(is_missed) {
         problems.push(format!("no seed reached: {what}"));
+    }
+    for what in listed.split(", ") {
+        let reached = sweep.coverage.get(what).copied().unwrap_or_default();
+        if percent >= 100 && reached < SAFELY_REACHED {
+            println!("{scenario:?}: only {reached} seeds reached: {what}");
+        }
     }
     let name = scenario.to_possible_value().expect("every scenario has a name");
     let replay = format!("cargo run -p sheaf-sim -- --scenario {} --replay SEED", name.get_name());

@@ -278,8 +278,12 @@ pub fn check_promptness(world: &World, span: Span, entered: Duration, ending: En
     if let Some(deadline) =
         deadline.filter(|deadline| now > *deadline && !has_just_woken(*deadline))
     {
+        let cause = match world.fault_log.is_late_for_crawling_aggregator(entered, deadline, now) {
+            true => ", with no aggregator but one that crawls",
+            false => "",
+        };
         let description = format!(
-            "a call took {:?}, {:?} too long",
+            "a call took {:?}, {:?} too long{cause}",
             now.saturating_sub(entered),
             now.saturating_sub(deadline)
         );
