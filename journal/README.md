@@ -98,6 +98,7 @@ Older entries use words that the code has since dropped:
 | [work-beside-checkpoints](work-beside-checkpoints.md) | A file's turn and saves lie in `FILE.sheaf/.work`, which ends the search for nested stores |
 | [undoubted-checkpoints](undoubted-checkpoints.md) | Only a checkpoint that is not in doubt counts towards `keep` |
 | [late-expiry](late-expiry.md) | A large checkpoint's expiry follows the outcome, and the nodes check what a save inherits |
+| [looking-first](looking-first.md) | A stored file shows at its path: flat by default, or a signpost, and a look that finds nothing asks the store |
 | [flat-rights](flat-rights.md) | A flat file takes its rights as it is replaced |
 | [private-messages](private-messages.md) | The message of a failed call is kept from other users |
 | [lustre](lustre.md) | A new file's sync makes names durable, and no error chooses the less safe way |
@@ -113,6 +114,7 @@ Older entries use words that the code has since dropped:
 | entry | decision |
 | --- | --- |
 | [arrays](arrays.md) | The list of a checkpoint's arrays is stored beside its manifest |
+| [fortran-copies](fortran-copies.md) | Fortran copies within `add_fields` and lends within the call, and probes no heap |
 | [coupled-models](coupled-models.md) | Each rank guesses where the arrays lie, and the root saves only if all have guessed right |
 | [file-names](file-names.md) | One file has one name, and a staged restart is never taken for nothing |
 | [settings](settings.md) | Settings are read in one place, as people type them |

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use sheaf_core::arrays::Contents;
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::encoded::Compression;
+use sheaf_core::expiry::Pin;
 use sheaf_core::folder::{FilePolicy, Format};
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::numbers::Confirmers;
@@ -54,6 +55,8 @@ pub struct Attempt<'a> {
     pub inherits_from: BTreeSet<AttemptId>,
     /// Whether it only revises a draft on servers. The draft's close then reads back what it writes.
     pub only_revises: bool,
+    /// Whether the program has named its file by a path, which decides the format of a new one.
+    pub by_path: bool,
     /// The policy of its file, if that has one, once it has been opened.
     pub file_policy: Option<FilePolicy>,
     /// In a folder, the directory of the checkpoint that its tasks read.
@@ -109,6 +112,7 @@ impl<'a> Attempt<'a> {
             refused_commits: 0,
             inherits_from: BTreeSet::new(),
             only_revises: false,
+            by_path: false,
             file_policy: None,
             source: String::new(),
             begun_from: None,
@@ -143,6 +147,13 @@ impl<'a> Attempt<'a> {
     /// How many checkpoints its file is to keep.
     pub fn keep(&self) -> u32 {
         self.file_policy.map_or(self.policy.keep, |policy| policy.keep.get())
+    }
+
+    /// The pin that a checkpoint gets if the attempt commits it under this `number`.
+    pub fn pin_at_save(&self, number: Checkpoint) -> Option<Pin> {
+        let cluster = &self.context.cluster;
+        let keep_every = cluster.folder.map_or(cluster.keep_every, |options| options.keep_every);
+        Pin::at_save(number, keep_every)
     }
 
     /// Servers that nothing may be written to.

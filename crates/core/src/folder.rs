@@ -6,6 +6,7 @@ mod links;
 mod mark;
 mod names;
 mod outline;
+mod place;
 
 use std::fmt;
 use std::num::NonZero;
@@ -13,14 +14,14 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::history::{
-    Asks, Condition, Description, Expiry, FEW_FILES, Found, error_for_absent, record_of,
-};
+pub use self::history::{Asks, Description, FEW_FILES, Found, error_for_absent, record_of};
 pub use self::links::{is_link_on_the_way, link_on_the_way};
 pub use self::mark::{GoneBack, Mark, Stamp};
 pub use self::names::*;
 pub use self::outline::{DirMark, Outline};
+pub use self::place::{DirIdentity, Place, Standing};
 use crate::FileName;
+pub use crate::expiry::Condition;
 
 /// How many checkpoints of a new file are kept, unless `SHEAF_KEEP` is set.
 const DEFAULT_KEEP: NonZero<u32> = NonZero::new(2).unwrap();
@@ -37,7 +38,7 @@ pub enum Format {
     /// Any program can then read the newest checkpoint, with no export. It is off because a first
     /// save of Cirrus-9 made 180 MB/s against 1,576 on CephFS, and 2,398 against 2,851 on a local
     /// disk, and a partial save writes the whole file. Turn it on with `SHEAF_FORMAT=flat` if other
-    /// programs must open the file. See journal/folder-speed.md.
+    /// programs must open the file. It is the default under `SHEAF_FILES`. See journal/folder-speed.md.
     Flat,
 }
 
@@ -62,13 +63,17 @@ impl fmt::Display for Format {
     }
 }
 
-/// What a job asks for, with `SHEAF_FORMAT` and `SHEAF_KEEP`.
+/// What a job asks for, with `SHEAF_FORMAT`, `SHEAF_KEEP` and `SHEAF_KEEP_EVERY`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct FolderOptions {
     /// The format of new files.
     pub format: Format,
+    /// Whether that is only the default, since `SHEAF_FORMAT` is not set.
+    pub is_format_unset: bool,
     /// How many checkpoints to keep, if the job says.
     pub keep: Option<NonZero<u32>>,
+    /// The checkpoints whose numbers are multiples of this are pinned as they are saved.
+    pub keep_every: Option<NonZero<u64>>,
     /// The user's own `DIR/FILE` that is being imported, and so may be replaced while it has this stamp.
     pub adopts: Option<Stamp>,
     /// Whether the job is one rank that only reads, and must leave the folder as it is.
@@ -144,6 +149,11 @@ impl FilePolicy {
 }
 
 impl FolderOptions {
+    /// These options for a file that a program names by its path, and so may look for or read there.
+    pub fn for_named_path(self) -> Self {
+        Self { format: if self.is_format_unset { Format::Flat } else { self.format }, ..self }
+    }
+
     /// The policy under which a job saves to `file`, which has `remembered` one unless it is new.
     /// A job may raise `keep`. It cannot lower it, or a mistyped setting would drop checkpoints.
     pub fn policy_for(self, file: &FileName, remembered: Option<FilePolicy>) -> FilePolicy {

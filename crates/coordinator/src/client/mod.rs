@@ -33,6 +33,7 @@ pub use recover::RecoveryReport;
 pub(crate) use redundancy::DegradedFile;
 use sheaf_catalog::Ledger;
 use sheaf_core::catalog_log::Policy;
+use sheaf_core::expiry::Pin;
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{
     AttemptId, Call, Checkpoint, Cluster, FileName, RunId, SheafError, Status, timeouts,
@@ -151,6 +152,21 @@ impl StoreClient {
         self.context.backend.remove(&self.context, name, Some(number), Some(seen)).await
     }
 
+    /// Removes checkpoint `number` of a file, which must not be the newest. It then counts as expired.
+    pub async fn remove_one(&self, name: &FileName, number: Checkpoint) -> Result<(), SheafError> {
+        self.context.backend.remove_one(&self.context, name, number).await
+    }
+
+    /// Gives checkpoint `number` of a file a `pin`. Without one, it expires like any other.
+    pub async fn set_pin(
+        &self,
+        name: &FileName,
+        number: Checkpoint,
+        pin: Option<Pin>,
+    ) -> Result<(), SheafError> {
+        self.context.backend.set_pin(&self.context, name, number, pin).await
+    }
+
     /// Deletes every object that nothing needs any more.
     pub async fn reclaim(&self) -> Result<(), SheafError> {
         self.context.backend.reclaim(&self.context).await
@@ -188,7 +204,16 @@ impl StoreClient {
         file: &FileName,
         purpose: Purpose,
     ) -> Result<(Attempt<'_>, Vec<KeptCheckpoint>), SheafError> {
-        let mut attempt = self.new_attempt();
+        self.open_attempt(self.new_attempt(), file, purpose).await
+    }
+
+    /// As [`Self::begin_attempt`], for a [new](Self::new_attempt) `attempt`.
+    async fn open_attempt<'a>(
+        &self,
+        mut attempt: Attempt<'a>,
+        file: &FileName,
+        purpose: Purpose,
+    ) -> Result<(Attempt<'a>, Vec<KeptCheckpoint>), SheafError> {
         let id = attempt.id;
         match self.context.backend.open_alone(&mut attempt, file, purpose).await {
             Ok(holds) => Ok((attempt, holds)),
