@@ -30,7 +30,7 @@ struct native_open {
 /* OMPIO copies a path into a buffer of this size, and adds to it. The program's own path does not
  * show that a draft's is safe, since it may be a short link to a long one. */
 #ifdef OPEN_MPI
-enum { LONGEST_PATH = 255, ROOM_FOR_MPI = 32 };
+enum { LONGEST_PATH = 255, ROOM_FOR_MPI = 32, NEEDS_SHORT_PATH = true };
 
 static bool is_too_long(const struct native_open *it, const char *draft) {
     int overruns = strlen(it->path) < LONGEST_PATH && strlen(draft) + ROOM_FOR_MPI > LONGEST_PATH;
@@ -38,6 +38,7 @@ static bool is_too_long(const struct native_open *it, const char *draft) {
     return overruns;
 }
 #else
+enum { NEEDS_SHORT_PATH = false };
 #define is_too_long(it, draft) false
 #endif
 
@@ -141,6 +142,7 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         .deletes = file->mode & MPI_MODE_DELETE_ON_CLOSE,
         .is_written_by_mpi = is_written,
         .is_opened_again = file->is_main_handle,
+        .needs_short_path = NEEDS_SHORT_PATH,
         .clobber = clobber,
     };
     if (!request.writes) info = without_deferred_open(info);
@@ -198,13 +200,19 @@ bool tells_of_failure(int code) {
     return class == MPI_ERR_NO_SPACE || class == MPI_ERR_QUOTA || (class == MPI_ERR_IO && number != 0);
 }
 
+int or_no_space(const struct file *file, int code) {
+    int class = MPI_SUCCESS;
+    if (code != MPI_SUCCESS && file->watch.has_lacked_room) PMPI_Error_class(code, &class);
+    return class == MPI_ERR_IO ? MPI_ERR_NO_SPACE : code;
+}
+
 int after_change(struct file *file, int code) {
     being_changed = NULL;
     bool has_failed = tells_of_failure(code) || file->watch.has_failed;
     int number = errno;
     path_after(file->path, code != MPI_SUCCESS, has_failed);
     errno = number;
-    return code;
+    return has_failed ? or_no_space(file, code) : code;
 }
 
 /* Open MPI's ROMIO makes a nonblocking write at once, cuts its length to an int, and puts the whole
@@ -274,6 +282,7 @@ static int end_path(struct file *file, enum ending ending) {
     /* A program that has not waited for a nonblocking write may have closed the file under it. */
     bool is_unfinished = file->watch.running > 0 || file->watch.untold > 0;
     path_after(file->path, false, file->watch.has_failed || is_unfinished);
+    if (file->watch.has_lacked_room) path_note_lack_of_room(file->path);
     int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed, &is_in_place, &is_left_torn));
     if (is_left_torn) set_given_up(file->identity, true);
     file->path = NULL;

@@ -116,7 +116,8 @@ impl Member {
         };
         let ticket = member.context.host.random();
         let mistake = mistake.or_else(|| settings.differ_from_leaders(&file_settings));
-        let arrival = Arrive { rank, ticket, size, node_ranks: 1, mistake };
+        let slurm_step = settings.slurm_step.clone();
+        let arrival = Arrive { rank, ticket, size, node_ranks: 1, slurm_step, mistake };
         let joined = match member.link.call(&arrival).await {
             Ok(false) => {
                 let job = &settings.job;
@@ -225,7 +226,13 @@ impl Member {
                         BadPiece::NoMemory(_) => Status::NoMemory,
                         _ => Status::Invalid,
                     };
-                    status.because(format!("rank {}'s {bad}", self.rank))
+                    let error = status.because(format!("rank {}'s {bad}", self.rank));
+                    match (arguments, bad) {
+                        (CallArguments::SaveArrays { arrays, .. }, BadPiece::Overlap(piece, _)) => {
+                            arrays.name_shared_cell(error, piece.start)
+                        }
+                        _ => error,
+                    }
                 })?;
                 self.send_list(&table).await.map_err(|error| {
                     error.needed_for(&format!("the leader's copy of rank {}'s pieces", self.rank))
