@@ -198,6 +198,12 @@ int sheaf_test(sheaf_job *job);
  * collective. SHEAF_INVALID if none has begun. */
 int sheaf_wait(sheaf_job *job);
 
+/* Sets *stop to 1 on all ranks if any rank's flag is not zero, or if the time until SHEAF_DEADLINE or
+ * SLURM_JOB_END_TIME allows only one more save and one more gap between these calls. Otherwise to 0.
+ * Collective, and quick: it does not wait for a save in the background. After an error *stop is 1.
+ * If a rank is lost during the call, some ranks may get the answer, and the error in their next. */
+int sheaf_should_stop(sheaf_job *job, int flag, int *stop);
+
 /* Leaves the job and frees it. Takes a few seconds at most, once any save in the background has
  * ended. Returns that save's failure, if nobody has waited for it. NULL is allowed. */
 int sheaf_leave(sheaf_job *job);
@@ -205,6 +211,9 @@ int sheaf_leave(sheaf_job *job);
 /* This process's rank, and how many ranks there are. */
 int sheaf_rank(const sheaf_job *job);
 int sheaf_size(const sheaf_job *job);
+
+/* The release, the commit and a digest of the sources: "0.3.0+5ba9d2ef.3fa1c2d4". The text is static. */
+const char *sheaf_version(void);
 
 /* What a status means. The text is static. */
 const char *sheaf_strerror(int status);

@@ -23,6 +23,12 @@ class Installed(ClusterTest):
         declared = re.findall(r"\b(sheaf_\w+)\s*\(", header) + re.findall(r'name="(sheaf_fortran_\w+)"', module)
         self.assertEqual(sorted(declared), listed)
 
+    def test_the_library_and_the_command_have_one_version_that_names_their_sources(self):
+        (self.folder / "version.c").write_text("#include <sheaf.h>\n#include <stdio.h>\nint main(void) { puts(sheaf_version()); }")
+        version = self.succeeds(f"cc version.c $(pkg-config --cflags --libs sheaf) && LD_LIBRARY_PATH={PREFIX}/lib ./a.out")
+        self.assertRegex(version, r"^[0-9.]+\+([0-9a-f]{8}\.)?[0-9a-f]{8}\n$")
+        self.assertEqual(self.succeeds("sheaf --version"), f"sheaf {version}")
+
     def test_a_program_that_is_linked_by_path_needs_only_the_soname(self):
         self.succeeds(f"cc {REPOSITORY}/examples/arrays.c -I{PREFIX}/include {PREFIX}/lib/libsheaf.so")
         self.assertIn("Shared library: [libsheaf.so.0]", self.succeeds("readelf -d a.out"))

@@ -35,6 +35,15 @@ class Python(ClusterTest):
             sheaf.load("pond")["height"], 2.0 * np.indices((60, 100))[0], strict=True
         )
 
+    def test_should_stop_gives_the_flag_and_refuses_one_that_is_neither_true_nor_false(self):
+        self.assertEqual([self.job.should_stop(), self.job.should_stop(np.True_)], [False, True])
+        with self.assertRaisesRegex(sheaf.Invalid, "rank 0: The truth value"):
+            self.job.should_stop(np.ones(2))
+        self.assertFalse(self.job.should_stop())
+
+    def test_the_package_has_the_version_of_the_command(self):
+        self.assertEqual(self.succeeds("sheaf --version"), f"sheaf {sheaf.__version__}\n")
+
     def test_arrays_come_back_as_they_were(self):
         arrays = {type: np.arange(24).astype(type).reshape(2, 3, 4) for type in TYPES}
         arrays |= {"fortran": arrays["f8"].T, "scalar": np.float32(2.5), "empty": np.zeros((0, 3))}

@@ -25,6 +25,9 @@ from ._errors import (
 from ._file import File
 from ._job import Checkpoint, Cluster, Job, Saving
 from ._metadata import Attrs
+from ._native import version as _version
+
+__version__: str = _version()
 
 __all__ = [
     "Arrays",

@@ -208,6 +208,25 @@ class Job:
         """Reads (offset, length) pieces of a checkpoint from `find`, back to back into `buffer`."""
         self._together(lambda: self._job.read(checkpoint._pinned, pieces, as_bytes(buffer)))
 
+    def should_stop(self, flag: object = False) -> bool:
+        """Whether to save and end now. All ranks ask, and get the same answer.
+
+        That is so if any rank's `flag` is true, or if the time until the deadline allows only one
+        more save and one more gap between these calls. It does not wait for a save in the background.
+        """
+        before = self._job.polls
+        try:
+            return self._job.should_stop(bool(flag))
+        except BaseException as error:
+            if self._job.polls == before:
+                try:
+                    self._job.refuse_should_stop(_refusal(error)[0])
+                except Error:
+                    # Ctrl-C, or an exit, comes out as itself.
+                    if isinstance(error, Exception):
+                        raise
+            raise
+
     def leave(self) -> None:
         """Leaves the job, once any save in the background has ended.
 

@@ -158,6 +158,8 @@ struct Job {
     size: u32,
     joined: Mutex<Option<JoinedJob>>,
     progress: Mutex<Progress>,
+    /// How often it has entered `should_stop`, which is not one of those calls.
+    polls: Mutex<u64>,
     /// The process that has joined.
     pid: u32,
 }
@@ -180,7 +182,14 @@ impl Job {
         let job = py.detach(|| sheaf::Job::join_with(&settings()?)).map_err(raise)?;
         let (rank, size) = (job.rank().0, job.size());
         let joined = Mutex::new(Some(JoinedJob { job, lent: Vec::new() }));
-        Ok(Self { rank, size, joined, progress: Mutex::default(), pid: std::process::id() })
+        Ok(Self {
+            rank,
+            size,
+            joined,
+            progress: Mutex::default(),
+            polls: Mutex::default(),
+            pid: std::process::id(),
+        })
     }
 
     fn is_in_forked_child(&self) -> bool {
@@ -378,6 +387,20 @@ impl Job {
         begun.map(Saving).map_err(raise)
     }
 
+    #[getter]
+    fn polls(&self) -> u64 {
+        *self.polls.lock()
+    }
+
+    fn should_stop(&self, py: Python<'_>, flag: bool) -> PyResult<bool> {
+        *self.polls.lock() += 1;
+        self.with_joined(py, |joined| joined.job.should_stop(flag))
+    }
+
+    fn refuse_should_stop(&self, py: Python<'_>, why: &str) -> PyResult<bool> {
+        self.with_joined(py, |joined| joined.job.refuse_should_stop(why))
+    }
+
     fn saving(&self, py: Python<'_>) -> PyResult<Option<Saving>> {
         self.with_joined(py, |joined| Ok(joined.job.saving().cloned().map(Saving)))
     }
@@ -401,8 +424,13 @@ fn store_path() -> Option<PathBuf> {
     Some(path)
 }
 
+#[pyfunction]
+fn version() -> &'static str {
+    sheaf_version::VERSION
+}
+
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Job, Pinned, Saving, store_path};
+    use super::{Job, Pinned, Saving, store_path, version};
 }

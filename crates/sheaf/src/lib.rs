@@ -40,12 +40,14 @@ mod loan;
 mod log;
 mod member;
 mod memory;
+mod pace;
 mod paging;
 mod permits;
 mod pinned;
 mod settings;
 mod unwind;
 mod view;
+mod voter;
 mod worker;
 
 pub use arguments::CallArguments;

@@ -31,6 +31,7 @@ use crate::leader_names::LeaderNames;
 use crate::loan::{Lender, copy_overlaps};
 use crate::log::warn_of_short_lease;
 use crate::paging::{Pages, receive_outcome};
+use crate::voter::Voter;
 use crate::worker::Worker;
 use crate::{CallArguments, RankMemory, Settings, Source};
 
@@ -133,6 +134,11 @@ impl Member {
                 Err(error)
             }
         }
+    }
+
+    /// This rank's part in polls. Take it once.
+    pub(crate) fn voter(&self) -> Voter {
+        Voter::new(self.rank, self.link.clone())
     }
 
     /// The attempt that the next call will be.

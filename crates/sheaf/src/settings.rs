@@ -4,7 +4,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use sheaf_core::encoded::Compression;
 use sheaf_core::plan::Domains;
@@ -35,6 +35,8 @@ pub struct Settings {
     pub silence: Duration,
     /// `SHEAF_LATENESS`, in seconds: how long the others wait for a rank that is alive.
     pub lateness: Duration,
+    /// `SHEAF_DEADLINE`, or else `SLURM_JOB_END_TIME`: when the job will be ended.
+    pub deadline: Option<SystemTime>,
     /// `SHEAF_DOMAINS`: how a call is split among aggregators. Rank zero decides.
     pub domains: Domains,
     /// `SHEAF_COMPRESS`: whether saves are compressed. Rank zero decides.
@@ -90,6 +92,7 @@ impl Settings {
             node: host_name(),
             silence: timeouts::DEFAULT_SILENCE,
             lateness: timeouts::DEFAULT_LATENESS,
+            deadline: None,
             domains: Domains::default(),
             compression: Compression::default(),
             memory_group: None,
@@ -199,6 +202,7 @@ impl Settings {
             node: variables::text(variable, "SHEAF_NODE").unwrap_or(self.node),
             silence: unless_wrong(silence, &mut mistake).unwrap_or(self.silence),
             lateness: unless_wrong(lateness, &mut mistake).unwrap_or(self.lateness),
+            deadline: unless_wrong(deadline(variable), &mut mistake),
             domains: unless_wrong(domains, &mut mistake).unwrap_or(self.domains),
             compression: unless_wrong(compression, &mut mistake).unwrap_or_default(),
             shared_windows: unless_wrong(shared_windows, &mut mistake).unwrap_or(true),
@@ -257,6 +261,20 @@ impl Settings {
         }
         Ok(())
     }
+}
+
+fn deadline(variable: Lookup) -> Result<Option<SystemTime>, SheafError> {
+    /// Slurm has zero for none. A larger number is in milliseconds.
+    const UNIX_SECONDS: std::ops::Range<f64> = 1.0..1e11;
+    let moment = |text: &str| {
+        let seconds = text.parse().ok().filter(|seconds| UNIX_SECONDS.contains(seconds))?;
+        Some(SystemTime::UNIX_EPOCH + Duration::from_secs_f64(seconds))
+    };
+    let Some(typed) = variables::text(variable, "SHEAF_DEADLINE") else {
+        return Ok(variables::text(variable, "SLURM_JOB_END_TIME").as_deref().and_then(moment));
+    };
+    let expected = "expected Unix seconds, such as $(date -d '+2 hours' +%s)";
+    moment(&typed).map(Some).ok_or_else(|| invalid(format!("SHEAF_DEADLINE={typed}: {expected}")))
 }
 
 /// The value of a variable that is set, and right. Keeps the first `mistake`.
@@ -409,10 +427,22 @@ mod tests {
     }
 
     #[test]
+    fn the_deadline_is_slurms_unless_one_is_given() {
+        let deadline = |more: &str| settings(&format!("{ONE_RANK} {more}")).unwrap().deadline;
+        let at = |seconds| Some(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds));
+        assert_eq!([deadline(""), deadline("SLURM_JOB_END_TIME=0")], [None, None]);
+        assert_eq!(deadline("SLURM_JOB_END_TIME=1800000000"), at(1_800_000_000));
+        let both = "SLURM_JOB_END_TIME=1800000000 SHEAF_DEADLINE=1900000000.0";
+        assert_eq!(deadline(both), at(1_900_000_000));
+    }
+
+    #[test]
     fn a_value_that_makes_no_sense_is_named() {
         for bad in [
             "SHEAF_SILENCE=-1",
             "SHEAF_LATENESS=inf",
+            "SHEAF_DEADLINE=1800000000000",
+            "SHEAF_DEADLINE=12:00",
             "SHEAF_DOMAINS=any",
             "SHEAF_COMPRESS=zstd",
             "SHEAF_SHARED_WINDOWS=2",

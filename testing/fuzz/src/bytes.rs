@@ -91,7 +91,7 @@ const DECODERS: &[fn(&[u8])] = decoders! {
         job::Greet, job::JoinTree, job::Attach, job::Arrive, job::Describe, job::Enter, job::CallStarted,
         job::TakeCensus, job::RunLost, job::Leave, job::List, share::Pull, share::BorrowSlot, share::ReturnSlot, share::Deliver, job::PingRanks,
         share::TakePacket, share::GivePacket, share::CopyShared, job::Reattach, job::PingLeader,
-        job::RollCall, job::FetchPage, rank::OfferCores, rank::RunStrand, rank::StrandProgress, server::TimeWrites,
+        job::RollCall, job::FetchPage, job::Vote, rank::OfferCores, rank::RunStrand, rank::StrandProgress, server::TimeWrites,
         server::MeasureRoom,
         aggregator::Appoint, aggregator::IntroduceMember, aggregator::PassOn, aggregator::CheckMembersGrant,
         aggregator::CheckGrant,

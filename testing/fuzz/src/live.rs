@@ -133,6 +133,7 @@ async fn join(context: &Context, rank: Rank) -> Result<Member, SheafError> {
         shared_windows,
         interface: None,
         slurm_step: None,
+        deadline: None,
         mistake: None,
     };
     Member::join(context.clone(), &settings, &[]).await

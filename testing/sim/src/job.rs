@@ -207,6 +207,7 @@ impl Job {
             shared_windows: true,
             interface: None,
             slurm_step: None,
+            deadline: None,
             mistake: None,
         };
         let joined = Member::join(context, &settings, &[]).await;

@@ -188,6 +188,29 @@ pub struct TakeCensus {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct RunLost(pub RunOutcomes);
 
+/// What the ranks below the asker say in a [poll](crate::tree::Poll). The reply is what all ranks have said.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Vote {
+    /// The poll's number. They count from zero, apart from the calls.
+    pub poll: u64,
+    /// What they say.
+    pub ballot: Ballot,
+}
+
+/// Whether the job should stop. Of several ballots, the greatest counts.
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Ballot {
+    /// It can go on.
+    #[default]
+    GoOn,
+    /// It should save, and end.
+    Stop,
+    /// A rank has this mistake in its arguments.
+    Refused(String),
+    /// A rank is lost or late, so no poll can end any more.
+    Failed(String),
+}
+
 /// Every rank below the asker has left the job.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Leave;
@@ -300,6 +323,7 @@ requests! {
     43: PingLeader => ();
     45: RollCall => Result<(), Stale>;
     46: FetchPage => Option<Bytes>;
+    47: Vote => Ballot;
     48: List => Result<Listed, Stale>;
     51: PingRanks => Result<(), Stale>;
 }

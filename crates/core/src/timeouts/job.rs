@@ -88,6 +88,20 @@ pub const NAME_REFUSES: Duration = Duration::from_secs(1);
 /// After a rank has joined with bad settings, the rest get this long to arrive and be told.
 pub const FAILED_JOIN_LINGER: Duration = Duration::from_secs(5);
 
+/// A poll that has not ended after this long has its leader watch for silence. Most end sooner, and so
+/// cost no pings.
+pub const QUICK_POLL: Duration = Duration::from_millis(100);
+
+/// A job stops if no more than this is left before its deadline. `work` is what it would have to do if
+/// it went on, at the slowest pace so far, and may take half as long again.
+///
+/// A hundredth of the time that was `allotted` to it is for leaving, and for a first save, whose length
+/// nobody knows. Four minutes are enough for the largest that Sheaf is made for.
+pub fn time_to_stop(work: Duration, allotted: Duration) -> Duration {
+    let reserve = (allotted / 100).clamp(Duration::from_secs(1), Duration::from_secs(240));
+    work.saturating_add(work / 2).saturating_add(reserve)
+}
+
 /// How long leaving waits for the other ranks, so that the run's record can be removed.
 pub const LEAVE: Duration = Duration::from_secs(5);
 

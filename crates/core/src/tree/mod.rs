@@ -10,6 +10,7 @@
 //! | [`LeaderProtocol`] | every leader | when to enter a call, give up, and stop |
 //! | [`SilenceWatch`] | every leader | when a silent neighbour counts as lost |
 //! | [`Attendance`], [`Proposals`] | every rank and leader; the root | when an outcome that the catalog may lose can be given |
+//! | [`Poll`], [`PollResults`] | every leader | whether the job should stop |
 //! | [`Arrivals`] | the root | where each node goes in the tree, and whether the job is complete |
 //!
 //! The library (`crates/sheaf`) carries out their actions. `testing/model` runs the first two
@@ -17,6 +18,7 @@
 
 mod arrivals;
 mod leader;
+mod poll;
 mod rank;
 mod roll_call;
 mod silence;
@@ -25,6 +27,7 @@ pub use arrivals::Arrivals;
 pub use leader::{
     ChildId, ChildKind, LeaderAction, LeaderEvent, LeaderProtocol, Merge, SignOff, describe_late,
 };
+pub use poll::{Poll, PollResults};
 pub use rank::{RankAction, RankEvent, RankProtocol};
 pub use roll_call::{Attendance, Proposals};
 pub use silence::{NeighbourStatus, NeighbourVerdict, SilenceWatch, witnesses, witnesses_needed};

@@ -34,6 +34,7 @@ const SETTINGS: &[&str] = &[
     "SHEAF_ENCRYPT",
     "SHEAF_SILENCE",
     "SHEAF_LATENESS",
+    "SHEAF_DEADLINE",
     "SHEAF_DOMAINS",
     "SHEAF_SHARED_WINDOWS",
     "SHEAF_LOG",

@@ -168,6 +168,24 @@ unsafe extern "C" fn sheaf_read_all(
 }
 
 #[c_function]
+unsafe extern "C" fn sheaf_should_stop(job: *mut Job, flag: c_int, stop: *mut c_int) -> c_int {
+    let call = || {
+        // SAFETY: the header requires a place for the answer, if anything.
+        let mut stop = unsafe { stop.as_mut() };
+        // A program that ignores an error must not run on unsaved.
+        stop.iter_mut().for_each(|stop| **stop = 1);
+        // SAFETY: the header's requirements are passed on.
+        let job = unsafe { the_job(job) }?;
+        match stop {
+            Some(stop) => job.should_stop(flag != 0).map(|answer| *stop = answer.into()),
+            None => job.refuse_should_stop("its pointer for the answer is null").map(drop),
+        }
+    };
+    // SAFETY: the header's requirements are passed on.
+    unsafe { exclusive(job, call) }
+}
+
+#[c_function]
 unsafe extern "C" fn sheaf_leave(job: *mut Job) -> c_int {
     let call = || {
         if !job.is_null() {

@@ -116,9 +116,10 @@ impl Job {
         let member = self.member.clone();
         let runtime = self.runtime.clone();
         let spare = self.spare.clone();
+        let longest_call = self.pace.longest_call.clone();
         let save = move || {
             member.lock().is_in_background = true;
-            spare.free_during(|| block_on(&runtime, call(&mut member.lock())))
+            longest_call.time(|| spare.free_during(|| block_on(&runtime, call(&mut member.lock()))))
         };
         // The new save must begin in any case, since other ranks may have waited for the last.
         let earlier = self.background.unheard_failure();

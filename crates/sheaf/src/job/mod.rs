@@ -6,9 +6,11 @@
 
 mod arrays;
 mod background;
+mod stopping;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use sheaf_core::arrays::Contents;
@@ -24,6 +26,8 @@ use crate::connect::{connect, connect_to_refuse};
 use crate::copies::Delivery;
 use crate::exiting::{block_on, on_a_live_thread};
 use crate::memory::{Borrowed, Checked, Region, Source};
+use crate::pace::Pace;
+use crate::voter::Voter;
 use crate::{CallArguments, Member, Settings};
 
 /// This process's place in a job. If it is dropped without [`Job::leave`], the other ranks treat
@@ -31,6 +35,7 @@ use crate::{CallArguments, Member, Settings};
 pub struct Job {
     // These are dropped in this order, and each needs those after it.
     pub(crate) background: Background,
+    voter: Voter,
     member: Arc<Mutex<Member>>,
     runtime: Arc<Runtime>,
     array_saver: Arc<ArraySaver>,
@@ -43,6 +48,7 @@ pub struct Job {
     /// Whether C has it in a call. Only there can a second begin, from a signal's handler.
     pub(crate) is_in_call: Arc<AtomicBool>,
     settings: Settings,
+    pace: Pace,
     spare: Arc<SpareMemory>,
     _buffers: ReleaseBuffers,
 }
@@ -82,6 +88,7 @@ impl Job {
             spare.free_during(|| block_on(&runtime, Member::join(context, settings, &scope)))?;
         Ok(Self {
             background: Background::default(),
+            voter: member.voter(),
             member: Arc::new(Mutex::new(member)),
             runtime: Arc::new(runtime),
             array_saver: Arc::new(ArraySaver::new(settings.rank, settings.size)),
@@ -90,6 +97,7 @@ impl Job {
             any_rank_has_copies: false,
             is_in_call: Arc::default(),
             settings: settings.clone(),
+            pace: Pace::new(settings.deadline, SystemTime::now()),
             spare: Arc::new(spare),
             _buffers: ReleaseBuffers,
         })
@@ -213,7 +221,8 @@ impl Job {
         self.background.finish();
         self.member.lock().is_in_background = false;
         self.member.lock().has_copies = self.delivery.is_some();
-        self.spare.free_during(|| block_on(&self.runtime, work(&mut self.member.lock())))
+        let call = || block_on(&self.runtime, work(&mut self.member.lock()));
+        self.pace.longest_call.time(|| self.spare.free_during(call))
     }
 
     /// Takes part in a collective call and makes it fail on all ranks, as invalid. This is for a

@@ -8,6 +8,7 @@
 //!
 //! - [`tasks`]: starting the leader, accepting connections, and routing requests.
 //! - [`calls`]: carrying out the protocol for each call.
+//! - [`polls`]: agreeing whether the job should stop.
 //! - [`joining`] and [`meeting`]: finding a position in the tree, by the catalog or by a folder.
 //! - [`reconnect`] and [`silence`]: staying in touch with the neighbouring leaders.
 //! - [`exchange`] and [`shares`]: serving piece lists and bytes to aggregators.
@@ -24,6 +25,7 @@ mod joining;
 mod meeting;
 mod memory;
 mod neighbour;
+mod polls;
 mod reconnect;
 mod roll_call;
 mod shares;

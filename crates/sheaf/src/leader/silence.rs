@@ -30,7 +30,8 @@ impl Leader {
     async fn count_silences(&self, watch: &Watched<SilenceWatch>) -> Infallible {
         let host = &self.context.host;
         let watched = |state: &LeaderState| {
-            let neighbours = state.protocol.is_in_call().then(|| state.neighbours());
+            let is_waiting = state.protocol.is_in_call() || state.is_in_slow_poll;
+            let neighbours = is_waiting.then(|| state.neighbours());
             neighbours.into_iter().flatten().filter(|one| !one.is_lost()).collect::<Vec<_>>()
         };
         loop {

@@ -8,7 +8,9 @@ use sheaf_core::listing::NodeLists;
 use sheaf_core::message::job::{EdgeId, JobChoices, ListVersion, Node, TakeCensus};
 use sheaf_core::plan::Census;
 use sheaf_core::strands::Cores;
-use sheaf_core::tree::{Arrivals, Attendance, ChildId, ChildKind, LeaderEvent, LeaderProtocol};
+use sheaf_core::tree::{
+    Arrivals, Attendance, ChildId, ChildKind, LeaderEvent, LeaderProtocol, Poll, PollResults,
+};
 use sheaf_core::{AttemptId, NodeId, Rank, RunId, SheafError};
 use sheaf_net::{Link, Watched};
 
@@ -36,6 +38,9 @@ pub struct Leader {
     /// Held while a child's long summary is fetched and merged, so that only one is in memory.
     pub(super) fetching: tokio::sync::Mutex<()>,
     pub(super) state: Watched<LeaderState>,
+    /// These are apart from `state` and from each other, so that a vote wakes no rank's request.
+    pub(super) poll: Watched<Poll>,
+    pub(super) poll_results: Watched<PollResults>,
 }
 
 #[derive(Default)]
@@ -63,6 +68,8 @@ pub(super) struct LeaderState {
     pub shut_out: Option<String>,
     /// Whether the listener for ranks has been closed, as it is once joining has ended.
     pub has_freed_name: bool,
+    /// Whether a poll is waiting, so that a neighbour's silence counts as it does in a call.
+    pub is_in_slow_poll: bool,
 }
 
 enum ChildLink {

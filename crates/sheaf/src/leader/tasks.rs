@@ -71,6 +71,8 @@ impl Leader {
             pages: Pages::new(&context.cluster),
             fetching: Default::default(),
             state: Watched::default(),
+            poll: Watched::default(),
+            poll_results: Watched::default(),
         });
         let context = leader.context.clone();
         let task = host.task(leader.run(local, for_leaders, for_aggregators));
@@ -109,6 +111,7 @@ impl Leader {
             .on(Self::on_enter)
             .on(Self::on_call_started)
             .on(Self::on_run_lost)
+            .on(Self::on_vote)
             .on(Self::on_leave)
             .on(Self::on_take_census)
             .on(Self::on_ping_ranks)
@@ -141,6 +144,7 @@ impl Leader {
             biased;
             never = dialler.keep_parent(parent) => match never {},
             () = self.follow_protocol(run) => {}
+            never = self.follow_polls() => match never {},
             never = dialler.keep_children() => match never {},
             never = self.watch_neighbours(run) => match never {},
         }

@@ -75,6 +75,10 @@ impl Children {
         self.yet_to_enter(call).map(|child| child.name.clone()).collect()
     }
 
+    pub fn names(&self) -> impl ExactSizeIterator<Item = &str> {
+        self.0.iter().map(|child| child.name.as_str())
+    }
+
     pub fn are_all_gone(&self) -> bool {
         !self.0.is_empty() && self.0.iter().all(|child| child.status != ChildStatus::Present)
     }

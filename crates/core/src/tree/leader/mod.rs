@@ -103,6 +103,11 @@ impl<S: Merge> LeaderProtocol<S> {
         self.children.late_names(call)
     }
 
+    /// The names of all its children, by [`ChildId`].
+    pub fn child_names(&self) -> impl ExactSizeIterator<Item = &str> {
+        self.children.names()
+    }
+
     /// Takes an event.
     ///
     /// # Errors
@@ -283,6 +288,11 @@ impl<S: Merge> LeaderProtocol<S> {
     /// Whether the leader knows a reason why no further call can be completed.
     pub fn has_obstacle(&self) -> bool {
         self.obstacle.is_some()
+    }
+
+    /// That reason, or else why the run is lost.
+    pub fn why_doomed(&self) -> Option<String> {
+        self.obstacle.clone().or_else(|| self.outcomes.lost.clone())
     }
 
     /// Whether it has had children, and each of them has left or is lost.

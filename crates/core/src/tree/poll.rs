@@ -1,0 +1,115 @@
+//! A leader's part in a *poll*, by which the ranks agree whether to stop.
+//!
+//! Votes go up the tree and the result comes down, as in a call. But polls have numbers of their own,
+//! and the catalog has no record of them. So a poll is quick, and does not wait for a call in the background.
+//!
+//! # Invariants
+//!
+//! 1. A result has the vote of every child, unless it is a failure. Only the root makes one, so no two
+//!    ranks get different answers. If a process is lost just then, some may get the failure instead.
+//! 2. A vote that is repeated counts once, and gets the same result.
+//! 3. After a failure every later poll fails.
+
+use std::collections::BTreeSet;
+
+use super::ChildId;
+use crate::message::job::{Ballot, Vote};
+
+/// The poll that is in progress, or else the next one.
+#[derive(Debug, Default)]
+pub struct Poll {
+    number: u64,
+    voters: BTreeSet<ChildId>,
+    tally: Ballot,
+}
+
+impl Poll {
+    /// Counts a child's vote. A failure counts whichever poll it is from.
+    pub fn count(&mut self, child: ChildId, Vote { poll, ballot }: Vote) {
+        if matches!(ballot, Ballot::Failed(_)) || poll == self.number {
+            self.voters.insert(child);
+            self.tally = std::mem::take(&mut self.tally).max(ballot);
+        }
+    }
+
+    /// Its number, once any child has voted.
+    pub fn begun(&self) -> Option<u64> {
+        (!self.voters.is_empty()).then_some(self.number)
+    }
+
+    /// Whether this child has voted.
+    pub fn has_voted(&self, child: ChildId) -> bool {
+        self.voters.contains(&child)
+    }
+
+    /// What all of so many `children` say, once that is known.
+    pub fn tally(&self, children: usize) -> Option<Ballot> {
+        let is_known = self.voters.len() == children || matches!(self.tally, Ballot::Failed(_));
+        is_known.then(|| self.tally.clone())
+    }
+
+    /// Makes way for the next. This must come before any child has the result, and votes again.
+    pub fn close(&mut self) {
+        *self = Self { number: self.number + 1, ..Self::default() };
+    }
+}
+
+/// The results that a child may still ask for. No child is more than one poll behind.
+#[derive(Debug, Default)]
+pub struct PollResults {
+    last: Option<(u64, Ballot)>,
+    failure: Option<Ballot>,
+}
+
+impl PollResults {
+    /// Keeps the `result` of a poll.
+    pub fn record(&mut self, poll: u64, result: Ballot) {
+        match result {
+            Ballot::Failed(_) => self.failure = Some(result),
+            _ => self.last = Some((poll, result)),
+        }
+    }
+
+    /// The result of `poll`, once it is known.
+    pub fn of(&self, poll: u64) -> Option<Ballot> {
+        match &self.last {
+            Some((last, result)) if *last == poll => Some(result.clone()),
+            _ => self.failure.clone(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn vote(poll: &mut Poll, child: usize, number: u64, ballot: Ballot) -> Option<Ballot> {
+        poll.count(ChildId(child), Vote { poll: number, ballot });
+        poll.tally(2)
+    }
+
+    #[test]
+    fn a_repeated_vote_stands_neither_for_another_child_nor_for_the_next_poll() {
+        let poll = &mut Poll::default();
+        assert_eq!(vote(poll, 0, 0, Ballot::Stop), None);
+        assert_eq!(vote(poll, 0, 0, Ballot::Stop), None);
+        assert_eq!(vote(poll, 1, 0, Ballot::GoOn), Some(Ballot::Stop));
+        poll.close();
+        vote(poll, 0, 0, Ballot::Stop);
+        assert_eq!(poll.begun(), None);
+        vote(poll, 1, 1, Ballot::GoOn);
+        assert_eq!(vote(poll, 0, 1, Ballot::GoOn), Some(Ballot::GoOn));
+    }
+
+    #[test]
+    fn a_failure_waits_for_no_vote_and_spares_only_the_result_before_it() {
+        let failure = Ballot::Failed("rank 3 was lost".into());
+        assert_eq!(vote(&mut Poll::default(), 1, 7, failure.clone()), Some(failure.clone()));
+        let mut results = PollResults::default();
+        results.record(0, Ballot::Stop);
+        assert_eq!(results.of(1), None);
+        results.record(1, failure.clone());
+        assert_eq!(results.of(0), Some(Ballot::Stop));
+        assert_eq!([results.of(1), results.of(2)], [Some(failure.clone()), Some(failure)]);
+    }
+}
