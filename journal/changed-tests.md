@@ -5,6 +5,13 @@ That build and the changes named here were steps on the way to 2622b70, and are 
 Most of the folder's checks were then [made strict again](folder-directories.md), and the end of [review 7](review-7.md) says which. The disks of `crawling` still
 take their calls in order.
 
+## Fills, and what Python takes
+
+| test | change | verdict |
+| --- | --- | --- |
+| `mistakes.py` | a view with gaps and the other byte order are no longer mistakes. `test_python.py` saves and loads both | another rule |
+| the surveys of `inventory_tests.rs` | ranks no longer write the gaps, and survey one array only to name a missing cell. The tests ask that every cell be held or in exactly one gap, of one array and not two. `components.rs`, which checks the filled cells, is unchanged | the same claim, of what is left |
+
 ## Fortran's copies
 
 | test | what changed | verdict |
@@ -526,6 +533,21 @@ The model's `Crawl` still has at most two aggregators, where it had three before
 | six scripts of open bugs that rest on a race or on chance | they are marked `sometimes`, and so may hold | not read |
 | `a_short_peak_past_any_limit_on_memory_fails_the_command` | its control has peaks of 30 MB, and not 35. A rank of the benchmark is the whole debug command, which is charged in full and has grown: two peaks came to 137 MB of 136. Four are still too much, and the limits and the failing cases are the same | as strict |
 
+## Partial saves, the newest checkpoint, and the key `encrypt`
+
+| test | change | why |
+| --- | --- | --- |
+| `job_that_outlives_a_restore_mixes_two_checkpoints` | after `sheaf rm --after`, the partial save must be `CONFLICT`, where it had to inherit from 5 | the rule has changed |
+| the simulator's history, and the recorded check's | a partial save over an older base than its job knows may be `CONFLICT`, and must not succeed | likewise |
+| `a_save_is_refused_while_most_servers_are_down_…` in `quorum.rs` | `ls` must fail with four servers of ten, where it had to succeed | a listing names the newest |
+| `a_rack_of_two_goes_on_with_one_server_…` in `quorum.rs` | with one server left, it reads by number, and not the newest | likewise |
+| `replaced_catalog_gives_an_older_checkpoint` | it also asks `ls`, `export` and the mount, and reads by number | stricter |
+| `earlier_builds_cluster_file_sends_bytes_in_the_clear` | it asks for the notice too. Its control sets `trust_network`, and must see the bytes | stricter |
+| the tests that set `encrypt` | they set `trust_network`, or nothing. `checkpoint_bytes_cross_the_network_in_the_clear` lost a control that only set the default | the key has changed |
+| `a_write_that_was_damaged_on_the_way_…` | it runs with and without encryption | stricter |
+| `two_disks_lost_in_turn_lose_unsynced_writes` | between the losses it also goes on when status admits that it cannot tell. It is still expected to fail | status no longer shows zero there |
+| `rot_in_one_members_record_asks_for_a_recovery` | `open.txt` has its new words. It is still expected to fail | the error no longer claims a loss |
+
 ## With the read-back, encryption and long saves
 
 | test | change | verdict of the second reader |
@@ -581,6 +603,24 @@ These have had no second reader. All are in `regressions/stored`.
 | `late_abort_beside_a_writer_replaces_the_last_save` | must hold | the job's next open must fail, where it had to find the earlier save. A new save must end that |
 | `end_of_a_program_commits_or_discards_…`, `unfinished_hdf5_file_stays_in_sight_…`, `static_pnetcdf_commits_without_a_pending_write` | their static programs keep their symbols | otherwise as strict |
 | `late_abort_replaces_the_last_save` | its stripped case has gone | otherwise as strict |
+
+## With no write without a copy, and lists that fail the open
+
+These have had no second reader.
+
+| test | change | why |
+| --- | --- | --- |
+| `copy_takes_the_room_of_a_file_that_is_left_to_mpi` | now `full_disk_empties_the_copy_of_a_file_that_is_left_to_mpi` | **reversed**: the save must fail and the copy stay, where the save had to succeed |
+| `crash_of_a_file_that_is_left_to_mpi_goes_untold` | its two full disks have moved to `file_is_written_without_room_for_its_copy` | **reversed**: those saves must be refused |
+| `full_disk_fails_a_save_that_is_left_to_mpi` | the disk has room for the copy, and fills after the first write | without the copy the save is refused |
+| `dead_draft_fails_each_restart` | the one restart that has no room for two versions must give `MPI_ERR_NO_SPACE` | the other three are as strict |
+| `former_member_writes_into_a_private_file`, `stranger_passes_for_a_job_that_runs_as_nobody` | beside another user's `sheaf-incomplete` the open is refused, where the file had to be written | what the stranger must not reach is unchanged |
+| `close_during_a_copy_is_lost`, `draft_takes_a_file_that_was_left_to_mpi`, three tests of notices and handles in `test_paths.py` | NFS or a long name leaves the handle to MPI, where a file named `sheaf-incomplete` did | that obstacle now fails the open, which a new test demands |
+| `crash_tears_a_file_in_a_closed_directory`, `crash_of_a_job_without_any_name_tears_the_file` | must hold, and the first demands the message | stricter |
+| `save_fails_without_room_for_two_versions`, in `open.txt` | its error must be `MPI_ERR_NO_SPACE` | stricter |
+| `hdf5_with_subfiles_cannot_restart_after_a_close` | its saves must be refused | **reversed**, and not run, for lack of such an HDF5 |
+| `lists_with_spaces_or_semicolons`, `patterns_as_typed_protect_nothing`, the unit test of spaces in `routes.rs` | a refusal is due in place of each of the two warnings | stricter |
+| `neighbour_in_a_list_parts_a_name_with_a_space` | its space has a backslash | without one, the open is refused |
 
 ## With signposts and read-only flat files
 

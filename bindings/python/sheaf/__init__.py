@@ -24,6 +24,7 @@ from ._errors import (
 )
 from ._file import File
 from ._job import Checkpoint, Cluster, Job, Saving
+from ._map import Map
 from ._metadata import Attrs
 from ._native import version as _version
 
@@ -42,6 +43,7 @@ __all__ = [
     "File",
     "Invalid",
     "Job",
+    "Map",
     "NoMemory",
     "NoSpace",
     "NotCommitted",

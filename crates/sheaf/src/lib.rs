@@ -30,7 +30,6 @@ mod copies;
 pub mod drafts;
 mod exiting;
 mod ffi;
-mod fills;
 mod job;
 mod last_error;
 mod launcher;
@@ -52,7 +51,7 @@ mod worker;
 
 pub use arguments::CallArguments;
 pub use background::{Buffers, Saving};
-pub use blocks::ensure_room_for_blocks;
+pub use blocks::{ensure_room_for_blocks, new_map};
 pub use job::Job;
 #[doc(hidden)]
 pub use launcher::{SrunProgram, note_of_outer_launchers};
@@ -62,7 +61,7 @@ pub use memory::{RankMemory, Source, Span};
 pub use pinned::Pinned;
 pub use settings::Settings;
 pub use sheaf_core::arrays::{
-    Array, ArrayMetadata, Attributes, Block, Contents, Element, Metadata, Order, Value,
+    Array, ArrayMetadata, Attributes, Block, Contents, Element, Map, Metadata, Order, Value,
 };
 pub use sheaf_core::encoded::Compression;
 pub use sheaf_core::folder::{FolderOptions, Format};
