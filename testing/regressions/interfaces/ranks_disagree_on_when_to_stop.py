@@ -18,7 +18,8 @@ def stop(ranks, nodes, steps=20, gone=None, **env):
     """Each (status, step, stop) that a rank ends with, and whether the job has saved. The rank `gone` gives none."""
     folder = Folder(SHEAF_JOB=uuid.uuid4().hex, SHEAF_SIZE=str(ranks), **{name: str(value) for name, value in env.items()})
     own = [{"SHEAF_RANK": str(rank), "SHEAF_NODE": f"n{rank * nodes // ranks}"} for rank in range(ranks)]
-    started = [subprocess.Popen([STOPPER, str(steps)], env=os.environ | folder.env | more, stdout=subprocess.PIPE, text=True) for more in own]
+    shared = os.environ | folder.env
+    started = [subprocess.Popen([STOPPER, str(steps)], env=shared | more, stdout=subprocess.PIPE, text=True) for more in own]
     try:
         lines = [rank.communicate(timeout=120)[0].split() for number, rank in enumerate(started) if number != gone]
     finally:
