@@ -26,6 +26,9 @@ from ._file import File
 from ._job import Checkpoint, Cluster, Job, Saving
 from ._map import Map
 from ._metadata import Attrs
+from ._native import version as _version
+
+__version__: str = _version()
 
 __all__ = [
     "Arrays",
