@@ -35,6 +35,8 @@ No package has an HDF5 with subfiling, and MPICH 4.0 and 5.0 open no file in a s
 | | **refuse them if the copy is still there after the abort** | Chosen |
 | no room for a file twice | fail the open | A restart that opens its file for writing, and only reads, would fail on a full disk |
 | | **fail the first write** | Chosen |
+| ranks that open one file by two hard links | refuse, since a rank's first write could not make the copy | Tried. But the file can be copied |
+| | **the leader copies it at the open** | Chosen |
 
 **A trap.** Only the leader knows whether an abort was undone. A collective step that depended on that hung `stored/pnetcdf_abort_beside_a_writer_empties_the_file`.
 

@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::closing::{self, Changes, Ended, Ending};
 use crate::copy::{Copy, copy_share, mark};
+use crate::entry::Version;
 use crate::error::{Error, ErrorKind, Result, may_pass, outlast_faults};
 use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Locked, Member, PreviousCopy, Record, Stage};
@@ -48,25 +49,33 @@ pub struct Guard {
     /// Stands in for the number of a draft. All the job's guards of the file have the same.
     pub ledger: u64,
     pub member: Member,
+    /// Whether the leader has made the copy at the open, since other ranks could not.
+    pub is_announced: bool,
 }
 
 impl Guard {
     /// Comes before MPI's open of a regular file, or of a new one.
     ///
     /// # Errors
-    /// If nothing can be kept beside the file, or some rank could not keep it.
+    /// If nothing can be kept beside the file, or the ranks have different files.
     pub fn begin(comm: Comm, place: &Place, job: u64, member: Member) -> Result<Self> {
         let owner = comm.broadcast(owner(job));
-        let guard = Self { owner, ledger: comm.broadcast(ledger_of(place, owner)), member };
+        let ledger = comm.broadcast(ledger_of(place, owner));
+        let guard = Self { owner, ledger, member, is_announced: false };
         comm.lead(|| match owner {
             0 => Err(ErrorKind::Denied.because("the job has no name to keep it under")),
             _ => guard.enter(place).map_err(lasting_as_denied),
         })?;
-        if !guard.is_in_reach(comm, place) {
-            guard.cancel(comm, place);
-            return comm.agree(Err(out_of_reach()));
+        if guard.is_in_reach(comm, place) {
+            return Ok(guard);
         }
-        Ok(guard)
+        // One copy serves ranks that have other links of the file, but not those that have other files.
+        let version = place.version().ok().flatten().map_or(0, Version::digest);
+        let is_one_file = comm.all_have(version) && !comm.any(version == 0);
+        let copied =
+            comm.lead(|| if is_one_file { guard.announce(place) } else { Err(out_of_reach()) });
+        copied.inspect_err(|_| guard.cancel(comm, place))?;
+        Ok(Self { is_announced: true, ..guard })
     }
 
     /// Ends an open that has not come about.
@@ -136,8 +145,7 @@ impl Guard {
             outlast_faults(|| match self.keep_previous(place, entry) {
                 Err(error) if error.kind == ErrorKind::Io => Err(error),
                 outcome => Ok(outcome),
-            })?
-            .map_err(previous::explain_refusal)?;
+            })??;
             entry.stage = Stage::InPlace;
         }
         let has_made_copy = is_first_change && entry.copy != Some(PreviousCopy::Inherited);
@@ -267,7 +275,7 @@ impl Guard {
 
 /// The error if some ranks of an open cannot find what its leader keeps beside the file.
 pub fn out_of_reach() -> Error {
-    ErrorKind::Denied.because("its ranks do not all reach one file by one name")
+    ErrorKind::Denied.because("its ranks do not all find the same file")
 }
 
 /// An error that is no passing fault, such as a name that is too long, shows that nothing may be kept there.

@@ -206,11 +206,12 @@ impl Handle {
 
     /// For a file that MPI has opened by itself, for writing.
     pub(crate) fn guarded(place: &Place, request: Request, guard: Guard, found: Found) -> Self {
-        let Guard { owner, ledger, member } = guard;
+        let Guard { owner, ledger, member, is_announced } = guard;
         let request = Request { job: owner, ..request };
         let unlisted = Member { writes: false, ..member };
         Self {
             guard: Some(guard),
+            announced: if is_announced { Announced::Together } else { Announced::No },
             writes: true,
             listing: Some(Writer::list(place, owner, ledger, true)),
             ..Self::new(place, request, ledger, unlisted, Stage::InPlace, found)
@@ -353,7 +354,10 @@ impl Handle {
     /// Gives the draft's stage.
     fn join_changers(&self) -> Result<Stage> {
         if let Some(guard) = self.guard {
-            return guard.announce(&self.place).map(|()| self.stage);
+            return guard
+                .announce(&self.place)
+                .map(|()| self.stage)
+                .map_err(previous::explain_refusal);
         }
         // A rival has taken a draft that the record lacks. The close says so.
         if Record::read(&self.place, self.job)?.draft(self.draft).is_none() {

@@ -328,7 +328,7 @@ fn leave_to_mpi(
     let removed = comm.lead(|| -> Result<()> {
         // The library has been kept from this, for a draft that it does not get after all.
         if request.clobber == Clobber::Remove {
-            guard.iter().try_for_each(|guard| guard.announce(place))?;
+            guard.iter().try_for_each(|guard| guard.announce(place)).map_err(refusal)?;
             place.file().remove()?;
         }
         Ok(())
