@@ -78,11 +78,13 @@ int sheaf_read_all(sheaf_job *job, const char *file, uint64_t *checkpoint,
 
 #define SHEAF_MAX_AXES 8
 
-/* The types of cells. A complex number is a pair, with its real part first. */
+/* The types of cells. A complex number is a pair, with its real part first. A SHEAF_BOOL is one
+ * byte, 0 or 1. Texts of a fixed length are an array of SHEAF_CHAR whose fastest axis is that length. */
 enum {
     SHEAF_INT8 = 1, SHEAF_INT16, SHEAF_INT32, SHEAF_INT64,
     SHEAF_UINT8, SHEAF_UINT16, SHEAF_UINT32, SHEAF_UINT64,
-    SHEAF_FLOAT32, SHEAF_FLOAT64, SHEAF_COMPLEX64, SHEAF_COMPLEX128
+    SHEAF_FLOAT32, SHEAF_FLOAT64, SHEAF_COMPLEX64, SHEAF_COMPLEX128,
+    SHEAF_CHAR, SHEAF_BOOL, SHEAF_FLOAT16, SHEAF_BFLOAT16, SHEAF_FLOAT8_E4M3FN, SHEAF_FLOAT8_E5M2
 };
 
 /* Whether the last index varies fastest, or the first. */
@@ -158,7 +160,7 @@ enum { SHEAF_TEXT = 100 };
 typedef struct {
     const char *array; /* the array that it belongs to, or NULL for the checkpoint */
     const char *name;  /* 1 to 255 bytes of UTF-8; of two with one name, the later counts */
-    int type;          /* SHEAF_TEXT, or a type of cells that is not complex */
+    int type;          /* SHEAF_TEXT, a type of integers, SHEAF_FLOAT32 or SHEAF_FLOAT64 */
     const void *value;
     size_t count; /* how many numbers there are; 0 means 1 */
 } sheaf_attribute;

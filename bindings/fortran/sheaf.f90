@@ -1081,14 +1081,16 @@ contains
     new%array = given%array
     new%width = given%width
     new%origin = origin
-    new%is_in_c_order = is_in_c_order
+    ! A list of texts has no order in any language, but its characters have two axes. They take C's.
+    new%is_in_c_order = is_in_c_order .or. (given%array%type == CHARS .and. given%array%axes == 2)
     call put(new%name, c_text(given%name))
     if (given%refusal /= "") call refuse(new, given%refusal)
     if (given%has_dimensions) then
       axes = given%array%axes
       allocate(new%dimensions(axes))
       do axis = 1, axes
-        call put(new%dimensions(merge(axes + 1 - axis, axis, is_in_c_order))%text, c_text(given%dimensions(axis)))
+        call put(new%dimensions(merge(axes + 1 - axis, axis, new%is_in_c_order))%text, &
+          c_text(given%dimensions(axis)))
       end do
     end if
 

@@ -8,6 +8,9 @@ use crate::Stored;
 use crate::fields::{decode_list, encode_list};
 use crate::metadata::{MetadataSchema, decode_metadata, encode_metadata};
 
+/// A reader of that version must ask for an upgrade, and not take a later code for damage.
+const LAST_CODE_OF_VERSION_1: u32 = 12;
+
 #[derive(Message)]
 pub struct ContentsSchema {
     /// A list of [`ArraySchema`], in the order of their names.
@@ -20,7 +23,13 @@ pub struct ContentsSchema {
 impl Stored for Contents {
     const NAME: &str = "list of arrays";
     const KIND: u8 = b'V';
+    const VERSION: u8 = 2;
     type Schema = ContentsSchema;
+
+    fn least_version(&self) -> u8 {
+        let mut codes = self.iter().map(|(array, _)| element_code(array.element));
+        if codes.all(|code| code <= LAST_CODE_OF_VERSION_1) { 1 } else { 2 }
+    }
 
     fn to_schema(&self) -> ContentsSchema {
         ContentsSchema { arrays: encode_arrays(self), metadata: encode_metadata(self.metadata()) }
@@ -58,6 +67,12 @@ fn element_code(element: Element) -> u32 {
         Element::Float64 => 10,
         Element::Complex64 => 11,
         Element::Complex128 => 12,
+        Element::Char => 13,
+        Element::Bool => 14,
+        Element::Float16 => 15,
+        Element::Bfloat16 => 16,
+        Element::Float8E4m3fn => 17,
+        Element::Float8E5m2 => 18,
     }
 }
 

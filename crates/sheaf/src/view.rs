@@ -28,6 +28,37 @@ cells! {
     f32 => Float32, f64 => Float64, [f32; 2] => Complex64, [f64; 2] => Complex128
 }
 
+macro_rules! wrapped_cells {
+    ($($(#[$doc:meta])* $element:ident($bits:ty)),*) => {$(
+        $(#[$doc])*
+        #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+        #[repr(transparent)]
+        pub struct $element(pub $bits);
+
+        // SAFETY: it is an integer under another name.
+        unsafe impl bytemuck::Zeroable for $element {}
+        // SAFETY: likewise.
+        unsafe impl bytemuck::Pod for $element {}
+
+        cells! { $element => $element }
+    )*};
+}
+
+wrapped_cells! {
+    /// One byte of a text. The array's fastest axis is the length of its texts.
+    Char(u8),
+    /// 0 or 1. A `bool` will not do, since a load could give it any byte that C has saved.
+    Bool(u8),
+    /// The bits of an IEEE float of half precision. `bytemuck::cast_slice` gives these for `half::f16`.
+    Float16(u16),
+    /// The bits of a bfloat16.
+    Bfloat16(u16),
+    /// The bits of a float with 4 bits of exponent, and no infinity.
+    Float8E4m3fn(u8),
+    /// The bits of a float with 5 bits of exponent.
+    Float8E5m2(u8)
+}
+
 /// A block to be saved from where it is.
 #[derive(Clone, Copy)]
 pub struct View<'a> {

@@ -30,7 +30,8 @@ def build(compiler, source, *flags):
 def failed_checks(compiler):
     """What the module's own tests find wrong."""
     failed = []
-    for source in "bindings/tests/interface.f90", "bindings/tests/copies.f90":
+    for name in "interface", "copies", "types":
+        source = f"bindings/tests/{name}.f90"
         done = attempt(RELEASE / "sheaf", "run", "-n", 3, "--", build(compiler, source), **Folder().env)
         failed += done.stdout.splitlines()
         if done.returncode:

@@ -1,5 +1,6 @@
 //! The `_FillValue` of an array, as the bytes of one cell.
 
+use super::small_float::SmallFloat;
 use super::{Array, Element, Metadata, Value};
 
 /// The name of the attribute, which is netCDF's.
@@ -30,6 +31,20 @@ fn cell_of(element: Element, value: &Value) -> Option<Vec<u8>> {
         Element::Complex64 => narrowed(reals(value, 2)?),
         Element::Float64 => Some(bytemuck::cast_slice(&reals(value, 1)?).to_vec()),
         Element::Complex128 => Some(bytemuck::cast_slice(&reals(value, 2)?).to_vec()),
+        Element::Char => character(value),
+        Element::Bool => integer::<u8>(value).filter(|cell| cell[0] <= 1),
+        Element::Float16 => SmallFloat::FLOAT16.bytes_of(reals(value, 1)?[0]),
+        Element::Bfloat16 => SmallFloat::BFLOAT16.bytes_of(reals(value, 1)?[0]),
+        Element::Float8E4m3fn => SmallFloat::E4M3FN.bytes_of(reals(value, 1)?[0]),
+        Element::Float8E5m2 => SmallFloat::E5M2.bytes_of(reals(value, 1)?[0]),
+    }
+}
+
+/// An empty text stands for the byte 0, which no text can have.
+fn character(value: &Value) -> Option<Vec<u8>> {
+    match value {
+        Value::Text(text) if text.len() <= 1 => Some(vec![text.bytes().next().unwrap_or(0)]),
+        _ => integer::<u8>(value),
     }
 }
 
@@ -76,7 +91,13 @@ mod tests {
         assert_eq!(cell(Element::Float64, 3.into()).unwrap(), 3f64.to_ne_bytes());
         let complex = [2f32.to_ne_bytes(), [0; 4]].concat();
         assert_eq!(cell(Element::Complex64, 2.0.into()).unwrap(), complex);
+        assert_eq!(cell(Element::Char, "?".into()).unwrap(), b"?");
+        assert_eq!(cell(Element::Bool, 1.into()).unwrap(), [1]);
+        assert_eq!(cell(Element::Bfloat16, 1.into()).unwrap(), 0x3f80_u16.to_ne_bytes());
         for (element, value) in [
+            (Element::Char, "none".into()),
+            (Element::Bool, 2.into()),
+            (Element::Float16, 1e20.into()),
             (Element::Uint8, (-1).into()),
             (Element::Int32, 0.5.into()),
             (Element::Int32, f64::NAN.into()),

@@ -8,12 +8,14 @@ mod arrangement;
 mod block;
 mod cells;
 mod declaration;
+mod element;
 mod fill;
 mod gaps;
 mod inventory;
 #[cfg(test)]
 mod inventory_tests;
 mod metadata;
+mod small_float;
 #[cfg(test)]
 mod tests;
 
@@ -26,6 +28,7 @@ pub use self::arrangement::Arrangement;
 pub use self::block::{Block, Rows};
 use self::cells::Cells;
 pub use self::declaration::Declaration;
+pub use self::element::Element;
 pub use self::gaps::{Gap, Survey};
 pub use self::inventory::{Inventory, SurveyedBlock};
 pub use self::metadata::{ArrayMetadata, Attributes, Metadata, Value};
@@ -39,53 +42,6 @@ const MAX_NAME: usize = 255;
 pub const MAX_ARRAYS: usize = 1 << 16;
 /// More than the longest list of arrays and attributes takes, when it is stored or sent.
 pub const MAX_LIST_BYTES: usize = 80 << 20;
-
-/// The type of an array's cells, in the machine's byte order. The names are numpy's.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-#[allow(missing_docs)]
-pub enum Element {
-    Int8,
-    Int16,
-    Int32,
-    Int64,
-    Uint8,
-    Uint16,
-    Uint32,
-    Uint64,
-    Float32,
-    Float64,
-    Complex64,
-    Complex128,
-}
-
-impl Element {
-    /// Every type, in the order in which the C interface numbers them from 1.
-    pub const ALL: [Self; 12] = {
-        use Element::*;
-        [
-            Int8, Int16, Int32, Int64, Uint8, Uint16, Uint32, Uint64, Float32, Float64, Complex64,
-            Complex128,
-        ]
-    };
-
-    /// The bytes in one cell.
-    pub fn size(self) -> u64 {
-        match self {
-            Self::Int8 | Self::Uint8 => 1,
-            Self::Int16 | Self::Uint16 => 2,
-            Self::Int32 | Self::Uint32 | Self::Float32 => 4,
-            Self::Int64 | Self::Uint64 | Self::Float64 | Self::Complex64 => 8,
-            Self::Complex128 => 16,
-        }
-    }
-}
-
-impl fmt::Display for Element {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&format!("{self:?}").to_lowercase())
-    }
-}
 
 /// Which index varies fastest, in memory and in the file alike.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]

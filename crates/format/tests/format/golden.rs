@@ -74,6 +74,7 @@ impl Golden {
             sheaf_core::records::File { least_keep: 300, ..samples::file() },
         );
         self.check("list", samples::described_arrays());
+        self.check_second_version("list-of-later-types", samples::arrays_of_later_types());
         self.check_second_version("index-encoded", samples::encoded_index());
         self.check_second_version("manifest-encoded", samples::encoded_manifest());
         for (name, kept) in

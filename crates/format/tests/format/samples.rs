@@ -98,7 +98,20 @@ fn arrays() -> Contents {
     Contents::new(elements.into_iter().enumerate().map(array)).unwrap()
 }
 
-/// The same arrays, with dimensions and with attributes of each type.
+/// One array of each type that the first version of a list lacks.
+pub fn arrays_of_later_types() -> Contents {
+    use Element::*;
+    let elements = [Char, Bool, Float16, Bfloat16, Float8E4m3fn, Float8E5m2];
+    let array = |(number, element): (usize, Element)| Array {
+        name: format!("array {number}"),
+        element,
+        order: Order::C,
+        shape: vec![4, 10],
+    };
+    Contents::new(elements.into_iter().enumerate().map(array)).unwrap()
+}
+
+/// The first twelve, with dimensions and with attributes of each type.
 pub fn described_arrays() -> Contents {
     let mut metadata = Metadata::default();
     metadata.attributes.set("time", 86_400.5).set("step", i64::MIN).set("comment", "");
