@@ -179,6 +179,7 @@ pub fn kept(number: u64) -> KeptCheckpoint {
         arrays: RecordedArrays::default(),
         replaces: 0,
         lineage: None,
+        pin: None,
     }
 }
 
@@ -312,6 +313,8 @@ pub fn description() -> Description {
         objects: [(inherited, 1 << 33), (object(0), 0), (object(4), 70)].into(),
         origin: None,
         keep_lost_with: None,
+        place: None,
+        pinned_before: Default::default(),
     }
 }
 
