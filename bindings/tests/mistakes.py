@@ -14,7 +14,7 @@ MISTAKES = {
     "not contiguous": {"a": np.zeros((2, 6))[:, ::2]},
     "cannot hold >f8": {"a": GOOD.astype(">f8")},
     "cannot hold object": {"a": GOOD.astype(object)},
-    "cannot hold float16": {"a": GOOD.astype("f2")},
+    "cannot hold float128": {"a": GOOD.astype("f16")},
     "of type list": {"a": GOOD.tolist()},
     "of type MaskedArray": {"a": np.ma.array(GOOD)},
     "is outside": {"a": sheaf.Block(GOOD, (2, 3), (1, 0))},

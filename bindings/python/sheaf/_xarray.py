@@ -91,11 +91,15 @@ class _Store(AbstractDataStore):
         if stored.dtype.kind == "c" and np.size(attrs.get("_FillValue", ())) == 2:
             # A save takes a pair for one complex number, and xarray would mask each of its parts.
             attrs["_FillValue"] = complex(*attrs["_FillValue"])
+        encoding = {"dtype": stored.dtype}
+        if stored.dtype.kind in "bS" and "_FillValue" in attrs:
+            # To mask these, xarray would make objects of them.
+            encoding["_FillValue"] = attrs.pop("_FillValue")
         if stored.dtype.kind in "fc":
             # Attributes are float64, and a fill value such as 1e20 would match no float32 cell.
             for key in attrs.keys() & {"_FillValue", "missing_value"}:
                 attrs[key] = np.asarray(attrs[key], stored.dtype)[()]
-        return xr.Variable(dims, cells, attrs, {"dtype": stored.dtype})
+        return xr.Variable(dims, cells, attrs, encoding)
 
 
 class _PinnedVariable(xr.Variable):
@@ -151,7 +155,8 @@ class SheafBackend(BackendEntrypoint):
             decode_times=decode_times,
             decode_timedelta=decode_timedelta,
             decode_coords=decode_coords,
-            concat_characters=concat_characters,
+            # Texts are joined already. xarray would join texts of one letter again, and lose an axis.
+            concat_characters=False,
             use_cftime=use_cftime,
         )
         for variable in dataset.variables.values():
