@@ -79,6 +79,9 @@ class Types(ClusterTest):
             part = np.full((3, 4), b"-", "S3", order=order)
             self.job.load_into(order, {"t": sheaf.Block(part, (3, 4), (2, 1), halo=1, order=order)})
             assert_array_equal(part, np.pad(texts[2:, 1:3], 1, constant_values=b"-"))
+            columns = np.zeros((3, 2), "S3", order=order)
+            self.job.load_into(order, {"t": sheaf.Block(columns, (3, 4), order=order, map=sheaf.Map([3, 0]), axis=1)})
+            assert_array_equal(columns, texts[:, [3, 0]])
         with self.assertRaisesRegex(sheaf.Invalid, r"asks for t: char\[3\]\[4\]\[2\]"):
             self.job.load_into("C", {"t": np.zeros((3, 4), "S2")})
 

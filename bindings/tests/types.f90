@@ -115,12 +115,12 @@ contains
 
   subroutine other_kinds()
     logical(c_bool), target :: narrow(6)
-    character(len=:), allocatable, target :: deferred(:)
+    character(len=3), allocatable, target :: all_names(:)
     character(len=4), target :: longer(3)
-    allocate(character(len=3) :: deferred(3))
+    allocate(all_names(3))
     call sheaf_load(job, "types", newest, nothing, status, &
-      lent=[sheaf_lend("mask", narrow), sheaf_lend("names", deferred)])
-    call expect(count(narrow) == 4 .and. all(deferred == ["s0x", "s1x", "s2x"]), "other kinds")
+      lent=[sheaf_lend("mask", narrow), sheaf_lend("names", all_names)])
+    call expect(count(narrow) == 4 .and. all(all_names == ["s0x", "s1x", "s2x"]), "other kinds")
     call sheaf_load(job, "types", newest, nothing, status, lent=[sheaf_lend("names", longer)])
     call expect(index(sheaf_last_error(), "has names: char[3][3]") > 0, "another length")
     call sheaf_load(job, "types", newest, nothing, status, lent=[sheaf_lend("names", longer(:)(1:3))])

@@ -1,13 +1,16 @@
 """Numpy arrays as blocks. Nothing here copies an array: what would need that is an error."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Literal, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
+from . import _native
+from ._map import Map, native_mapping
 from ._metadata import Attrs, PlainMetadata, plain_attrs, plain_dims
+from ._types import CHAR, dtype_of, element_of, text_length, with_fastest, without_fastest
 
 Order: TypeAlias = Literal["C", "F"]
 
@@ -19,15 +22,21 @@ class Block:
     `data` is contiguous in `order`, and includes the halo, which is neither saved nor loaded.
     `halo` gives the cells at each end of every axis, or a (before, after) pair for each axis.
     `dims` has a name for each axis, and `attrs` the array's attributes. Ranks that give one must agree.
+
+    A block with a `map` has no start and no halo. The map's ids count through `axis`, or through a
+    tuple of adjacent axes in the array's order. `data` has one axis, as long as the map, in their
+    place, and the whole of every other axis.
     """
 
     data: NDArray[Any]
     shape: Sequence[int]
-    start: Sequence[int]
+    start: Sequence[int] | None = None
     halo: int | Sequence[tuple[int, int]] = 0
     order: Order = "C"
     dims: Sequence[str] = ()
     attrs: Attrs = field(default_factory=dict)
+    map: Map | None = None
+    axis: int | Sequence[int] | None = None
 
 
 @dataclass(frozen=True)
@@ -39,8 +48,8 @@ class Whole:
     attrs: Attrs = field(default_factory=dict)
 
 
-# A plain array or a numpy scalar is whole, and the same on every rank.
-Arrays: TypeAlias = Mapping[str, Block | Whole | NDArray[Any] | np.generic]
+# A plain array or a numpy scalar is whole, and the same on every rank. A list of blocks stands for one.
+Arrays: TypeAlias = Mapping[str, Block | Sequence[Block] | Whole | NDArray[Any] | np.generic]
 
 
 @dataclass(frozen=True)
@@ -53,6 +62,20 @@ class Stored:
     offset: int
     dims: tuple[str, ...] = ()
     attrs: Attrs = field(default_factory=dict, hash=False)
+    # Whether it is stored with one more axis, which is the length of its texts.
+    _has_length_axis: bool = field(default=False, repr=False)
+
+
+def stored_array(
+    element: str, shape: Sequence[int], is_fortran: bool, offset: int, dims: Sequence[str], attrs: Attrs
+) -> Stored:
+    """An array of a checkpoint, as numpy sees it."""
+    order: Order = "F" if is_fortran else "C"
+    length = text_length(element, shape, is_fortran)
+    if length is None:
+        return Stored(dtype_of(element), tuple(shape), order, offset, tuple(dims), attrs)
+    shape, dims = without_fastest(shape, is_fortran), without_fastest(dims, is_fortran)
+    return Stored(np.dtype(f"S{length}"), shape, order, offset, dims, attrs, _has_length_axis=True)
 
 
 class NativeBlock(NamedTuple):
@@ -63,24 +86,67 @@ class NativeBlock(NamedTuple):
     part: tuple[list[int], list[int]] | None
     halo: tuple[list[int], list[int]]
     memory: memoryview
+    mapping: tuple[_native.Map, int, int] | None = None
 
 
 def describe(arrays: Arrays, stored: Mapping[str, Stored] | None = None) -> list[NativeBlock]:
     """The blocks for a save, or for a load from `stored` arrays."""
-    return [
-        _part(name, value) if isinstance(value, Block) else _whole(name, value, stored or {})
-        for name, value in arrays.items()
-    ]
+    return [_block(name, value, stored or {}) for name, value in _one_by_one(arrays)]
 
 
 def describe_metadata(arrays: Arrays, attrs: Attrs | None) -> PlainMetadata:
     """The dimension names and attributes for a save."""
     of_arrays = [
-        (name, plain_dims(name, value.dims), plain_attrs(value.attrs))
-        for name, value in arrays.items()
+        (name, _dims(name, value), plain_attrs(value.attrs))
+        for name, value in _one_by_one(arrays)
         if isinstance(value, Block | Whole)
     ]
     return plain_attrs(attrs or {}), of_arrays
+
+
+def _one_by_one(arrays: Arrays) -> Iterator[tuple[str, Any]]:
+    """Each array with its name, and each block of a list."""
+    for name, value in arrays.items():
+        if isinstance(value, list | tuple) and all(isinstance(item, Block) for item in value):
+            yield from ((name, block) for block in value)
+        else:
+            yield name, value
+
+
+def _block(name: str, value: Any, stored: Mapping[str, Stored]) -> NativeBlock:
+    block = _part(name, value) if isinstance(value, Block) else _whole(name, value, stored)
+    if block.element != CHAR:
+        return block
+    length = np.asarray(value.data if isinstance(value, Block | Whole) else value).itemsize
+    found = stored.get(name)
+    if found and not found._has_length_axis and length == 1:
+        return block
+    if len(block.shape) < 2:
+        # Such a list has no order, but its characters have. A save takes C's, as Fortran's does.
+        block = block._replace(is_fortran=found is not None and found.order == "F")
+    return _with_length_axis(block, length)
+
+
+def _with_length_axis(block: NativeBlock, length: int) -> NativeBlock:
+    def extended(axes: list[int], fastest: int) -> list[int]:
+        return with_fastest(axes, fastest, block.is_fortran)
+
+    part, mapping = block.part, block.mapping
+    if part is not None:
+        part = extended(part[0], 0), extended(part[1], length)
+    if mapping is not None and block.is_fortran:
+        mapping = mapping[0], mapping[1] + 1, mapping[2] + 1
+    halo = extended(block.halo[0], 0), extended(block.halo[1], 0)
+    return block._replace(shape=extended(block.shape, length), part=part, halo=halo, mapping=mapping)
+
+
+def _dims(name: str, value: Block | Whole) -> list[str]:
+    dims = plain_dims(name, value.dims)
+    if not dims or _element(name, value.data) != CHAR:
+        return dims
+    # This is xarray's name for such an axis.
+    length_axis = f"string{np.asarray(value.data).itemsize}"
+    return with_fastest(dims, length_axis, _block(name, value, {}).is_fortran)
 
 
 def _whole(
@@ -95,7 +161,22 @@ def _whole(
     return NativeBlock(name, element, is_fortran, list(data.shape), None, (zeros, zeros), memory)
 
 
+def _mapped(name: str, block: Block, cells: Map) -> NativeBlock:
+    element, shape = _element(name, block.data), list(block.shape)
+    if block.start is not None or np.any(block.halo):
+        raise ValueError(f"its array {name} has a map, and so no start or halo; list ghosts in the map")
+    if any(length < 0 for length in shape):
+        raise ValueError(f"its array {name} has a negative extent")
+    mapping = native_mapping(name, cells, block.axis, shape, block.data.shape)
+    zeros, memory = [0] * len(shape), _memory(name, block.data, block.order)
+    return NativeBlock(name, element, block.order == "F", shape, None, (zeros, zeros), memory, mapping)
+
+
 def _part(name: str, block: Block) -> NativeBlock:
+    if block.map is not None:
+        return _mapped(name, block, block.map)
+    if block.start is None or block.axis is not None:
+        raise ValueError(f"its array {name} needs either a start, or a map and its axis")
     data, element = block.data, _element(name, block.data)
     halo = [(block.halo, block.halo)] * data.ndim if isinstance(block.halo, int) else block.halo
     if {len(block.shape), len(block.start), len(halo)} != {data.ndim}:
@@ -114,9 +195,7 @@ def _element(name: str, data: object) -> str:
         raise TypeError(
             f"its array {name} is of type {type(data).__name__}, not a plain numpy array"
         )
-    if not data.dtype.isnative or data.dtype.kind not in "iufc":
-        raise TypeError(f"its array {name} cannot hold {data.dtype}")
-    return str(data.dtype.name)
+    return element_of(name, data.dtype)
 
 
 def _memory(name: str, data: NDArray[Any] | np.generic, order: Order) -> memoryview:

@@ -8,6 +8,7 @@
 mod arrays;
 mod convert;
 mod fortran;
+mod maps;
 mod metadata;
 
 use std::ffi::{CStr, c_char, c_int, c_void};
