@@ -29,7 +29,7 @@ types = [np.float16, ml_dtypes.bfloat16, ml_dtypes.float8_e4m3fn, ml_dtypes.floa
 cells = {np.dtype(each).name: (np.ones(1, each), -0.3) for each in types}
 cells |= {"mask": (np.zeros(1, bool), True), "texts": (np.array([b"ab"]), "?")}
 blocks = {name: sheaf.Block(data, [2], [0], attrs={"_FillValue": fill}) for name, (data, fill) in cells.items()}
-with sheaf.Job() as job:
+with sheaf.Job.join() as job:
     job.save("f", 1, blocks if job.rank == 0 else {})
 """
 FROM_C = r"""
@@ -100,9 +100,9 @@ class Types(ClusterTest):
         unmasked = {"mask": np.array([False, True]), "texts": np.array([b"ab", b"??"])}
         self.assert_has(sheaf.load("f"), expected | unmasked)
         dataset = xr.open_dataset("f", engine="sheaf")
-        self.assert_has({name: dataset[name].values for name in unmasked}, unmasked)
-        for name in expected:
-            assert_array_equal(dataset[name].values.astype(float), [1, np.nan], name)
+        masked = {"float16": np.array([1, np.nan], np.float16)}
+        self.assert_has({name: dataset[name].values for name in dataset}, expected | unmasked | masked)
+        self.assertEqual(dataset.bfloat16.encoding["_FillValue"], -0.3)
 
     def test_xarray_reads_each_and_selects_from_it(self):
         self.job.save("f", 1, ARRAYS | {"texts": sheaf.Whole(ARRAYS["texts"], dims=["z", "y", "x"])})

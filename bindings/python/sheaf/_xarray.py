@@ -91,11 +91,12 @@ class _Store(AbstractDataStore):
         if stored.dtype.kind == "c" and np.size(attrs.get("_FillValue", ())) == 2:
             # A save takes a pair for one complex number, and xarray would mask each of its parts.
             attrs["_FillValue"] = complex(*attrs["_FillValue"])
-        encoding = {"dtype": stored.dtype}
-        if stored.dtype.kind in "bS" and "_FillValue" in attrs:
-            # To mask these, xarray would make objects of them.
-            encoding["_FillValue"] = attrs.pop("_FillValue")
-        if stored.dtype.kind in "fc":
+        encoding: dict[str, Any] = {"dtype": stored.dtype}
+        if not np.issubdtype(stored.dtype, np.number):
+            # To mask truths or texts, xarray would make objects of them. It fails on the types of ml_dtypes.
+            for key in attrs.keys() & {"_FillValue", "missing_value"}:
+                encoding[key] = attrs.pop(key)
+        elif stored.dtype.kind in "fc":
             # Attributes are float64, and a fill value such as 1e20 would match no float32 cell.
             for key in attrs.keys() & {"_FillValue", "missing_value"}:
                 attrs[key] = np.asarray(attrs[key], stored.dtype)[()]
