@@ -19,6 +19,7 @@ module sheaf
   private
   public :: sheaf_join, sheaf_join_as, sheaf_leave, sheaf_rank, sheaf_size, sheaf_last_error
   public :: sheaf_save, sheaf_load, sheaf_begin_save, sheaf_test, sheaf_wait, sheaf_lend
+  public :: sheaf_map_new, sheaf_map_free
   public :: sheaf_write_all, sheaf_read_all, sheaf_get_attribute, sheaf_get_dimension
 
   integer, parameter, public :: SHEAF_OK = 0, SHEAF_INVALID = 1, SHEAF_NOT_COMMITTED = 2, &
@@ -28,12 +29,20 @@ module sheaf
   integer, parameter :: MAX_AXES = 8, MAX_RANK = 15, ORDER_C = 0, ORDER_FORTRAN = 1
   integer, parameter :: INT8 = 1, INT16 = 2, INT32 = 3, INT64 = 4, FLOAT32 = 9, FLOAT64 = 10
   integer, parameter :: COMPLEX64 = 11, COMPLEX128 = 12, CHARS = 13, BOOL = 14, UTF8 = 100
+  ! SHEAF_MAPPED, which is the count along an axis that a map has.
+  integer(c_int64_t), parameter :: MAPPED = ibset(int(z"6d6170", c_int64_t), 63)
   ! The library refuses a longer name, so one that has been cut to this length is refused too.
   integer, parameter :: NAME_ROOM = 256
 
   type, public :: sheaf_job
     private
     type(c_ptr) :: handle = c_null_ptr
+  end type
+
+  ! Which cells of an unstructured mesh this rank holds.
+  type, public :: sheaf_map
+    private
+    integer(c_int64_t) :: handle = 0, length = 0
   end type
 
   ! Bytes of a file, counted from 0.
@@ -95,6 +104,8 @@ module sheaf
     type(sheaf_array) :: array
     ! The bytes of a cell in memory.
     integer(c_size_t) :: width = 0
+    ! With a map, how many cells it has in memory. `array` does not show that.
+    integer(c_size_t) :: mapped_cells = 0
     logical :: has_dimensions = .false.
     character(len=NAME_ROOM) :: name, dimensions(MAX_AXES)
     character(len=80) :: refusal = "is not allocated"
@@ -104,9 +115,9 @@ module sheaf
   integer, parameter :: ADDED_ONCE = 1, COPIED = 2, LENT_TO_CALL = 3
 
   type :: variable
-    ! These two are as in its loan.
+    ! These three are as in its loan.
     type(sheaf_array) :: array
-    integer(c_size_t) :: width = 0
+    integer(c_size_t) :: width = 0, mapped_cells = 0
     integer :: origin = ADDED_ONCE
     ! The next variable in its bucket, or 0.
     integer :: next = 0
@@ -151,6 +162,10 @@ module sheaf
     ! `halo` cells are skipped at both ends of each axis, unless `halo_after` gives the far end's.
     ! `dimensions` has a name for each axis.
     !
+    ! call layout%add(name, data, shape, map=map [, axis] [, dimensions])
+    !
+    ! The map's ids count along `data`'s `axis`, which stands for one or more axes of `shape`.
+    !
     ! Only the `add_fields` of a call may add a variable that is on the heap or the stack.
     generic :: add => add_int8, add_int16, add_int32, add_int64, add_float32, add_float64, &
       add_complex64, add_complex128, add_logical, add_bool, add_text
@@ -176,6 +191,13 @@ module sheaf
   interface sheaf_lend
     module procedure lend_int8, lend_int16, lend_int32, lend_int64, lend_float32, lend_float64
     module procedure lend_complex64, lend_complex128, lend_logical, lend_bool, lend_text
+  end interface
+
+  ! call sheaf_map_new(map, ids, status [, owned])
+  !
+  ! Ids count from 1, and a lower one marks padding. This is not collective.
+  interface sheaf_map_new
+    module procedure map_of_int32, map_of_int64
   end interface
 
   abstract interface
@@ -306,6 +328,18 @@ module sheaf
       integer(c_size_t), value :: count
       type(c_ptr), value :: buffer
     end function
+
+    integer(c_int) function c_map_new(ids, count, owned, map) bind(c, name="sheaf_map_new")
+      import
+      integer(c_int64_t), intent(in) :: ids(*)
+      integer(c_size_t), value :: count, owned
+      integer(c_int64_t), intent(out) :: map
+    end function
+
+    subroutine c_map_free(map) bind(c, name="sheaf_map_free")
+      import
+      integer(c_int64_t), value :: map
+    end subroutine
 
     type(c_ptr) function c_last_error() bind(c, name="sheaf_last_error")
       import
@@ -619,6 +653,52 @@ contains
     end select
   end subroutine
 
+  ! Maps.
+
+  recursive subroutine map_of_int32(map, ids, status, owned)
+    type(sheaf_map), intent(out) :: map
+    integer(c_int32_t), intent(in) :: ids(:)
+    integer, intent(out) :: status
+    integer, intent(in), optional :: owned
+    integer(c_int64_t), allocatable :: from_zero(:)
+    allocate(from_zero(size(ids, kind=c_size_t)), stat=status)
+    if (status == 0) from_zero(:) = max(ids, 0_c_int32_t) - 1
+    call make_map(map, from_zero, status, owned)
+  end subroutine
+
+  recursive subroutine map_of_int64(map, ids, status, owned)
+    type(sheaf_map), intent(out) :: map
+    integer(c_int64_t), intent(in) :: ids(:)
+    integer, intent(out) :: status
+    integer, intent(in), optional :: owned
+    integer(c_int64_t), allocatable :: from_zero(:)
+    allocate(from_zero(size(ids, kind=c_size_t)), stat=status)
+    if (status == 0) from_zero(:) = max(ids, 0_c_int64_t) - 1
+    call make_map(map, from_zero, status, owned)
+  end subroutine
+
+  recursive subroutine make_map(map, ids, status, owned)
+    type(sheaf_map), intent(inout) :: map
+    integer(c_int64_t), allocatable, intent(in) :: ids(:)
+    integer, intent(out) :: status
+    integer, intent(in), optional :: owned
+    integer(c_size_t) :: saved
+    if (.not. allocated(ids)) then
+      status = c_fail(int(SHEAF_NO_MEMORY, c_int), c_text("there is no memory for the ids of a map"))
+      return
+    end if
+    map%length = size(ids, kind=c_int64_t)
+    saved = map%length
+    if (present(owned)) saved = owned
+    status = c_map_new(ids, map%length, saved, map%handle)
+  end subroutine
+
+  subroutine sheaf_map_free(map)
+    type(sheaf_map), intent(inout) :: map
+    call c_map_free(map%handle)
+    map%handle = 0
+  end subroutine
+
   ! Attributes and the names of axes.
 
   ! The name of an array's axis, counted from 1, in the checkpoint that the last sheaf_load read.
@@ -881,7 +961,8 @@ contains
     if (.not. c_associated(listed%copy)) then
       listed%array%type = -SHEAF_NO_MEMORY
       call refuse(listed, "finds no memory for its copy. sheaf_lend needs none, except for a default logical")
-    else if (this%run == TAKING) then
+    else if (this%run == TAKING .or. is_mapped(listed%array)) then
+      ! A load leaves a map's padding alone, so that must come back from the copy as it was.
       call c_pack(own, listed%copy, packed_bytes(own))
     end if
   end subroutine
@@ -936,7 +1017,8 @@ contains
     is_alike = associated(listed) .and. given%refusal == ""
     if (.not. is_alike) return
     is_alike = is_same_block(listed, given) .and. listed%array%type == given%array%type .and. &
-      listed%array%axes == given%array%axes .and. listed%width == given%width
+      listed%array%axes == given%array%axes .and. listed%mapped_cells == given%mapped_cells .and. &
+      listed%width == given%width
   end function
 
   ! A variable that has lost what was loaded is a temporary, or is filled anew by each run. It has been
@@ -1080,6 +1162,7 @@ contains
     integer :: bucket, axis, axes
     new%array = given%array
     new%width = given%width
+    new%mapped_cells = given%mapped_cells
     new%origin = origin
     ! A list of texts has no order in any language, but its characters have two axes. They take C's.
     new%is_in_c_order = is_in_c_order .or. (given%array%type == CHARS .and. given%array%axes == 2)
@@ -1160,7 +1243,7 @@ contains
       hash = modulo((hash + ichar(listed%name(at:at))) * MULTIPLIER, MODULUS)
     end do
     do at = 1, MAX_AXES
-      hash = modulo((hash + listed%array%start(at)) * MULTIPLIER, MODULUS)
+      hash = modulo((hash + modulo(listed%array%start(at), MODULUS)) * MULTIPLIER, MODULUS)
     end do
     bucket_of = 1 + int(modulo(hash, int(buckets, c_int64_t)))
   end function
@@ -1183,6 +1266,11 @@ contains
     needs_converting = listed%array%type == BOOL .and. listed%width > 1
   end function
 
+  pure logical function is_mapped(array)
+    type(sheaf_array), intent(in) :: array
+    is_mapped = any(array%count == MAPPED)
+  end function
+
   ! The cells of a variable that lie inside its halo.
   recursive function cells_of(listed) result(inside)
     type(variable), intent(in) :: listed
@@ -1192,6 +1280,12 @@ contains
     inside = cells(first=address(listed%array%data), width=listed%width, axes=listed%array%axes)
     if (needs_converting(listed)) inside%truth = transfer(.true., 0)
     stride = listed%width
+    if (is_mapped(listed%array)) then
+      inside%axes = 1
+      inside%extents(1) = listed%mapped_cells
+      inside%strides(1) = stride
+      return
+    end if
     do axis = 1, listed%array%axes
       inside%first = inside%first + stride * listed%array%before(axis)
       inside%extents(axis) = listed%array%count(axis)
@@ -1268,14 +1362,17 @@ contains
   end subroutine
 
   ! Notes which block of which array a variable is.
-  recursive subroutine place(lent, name, type, shape, start, halo, halo_after, dimensions)
+  recursive subroutine place(lent, name, type, shape, start, halo, halo_after, dimensions, map, axis)
     type(loan), intent(inout) :: lent
     character(len=*), intent(in) :: name
     integer, intent(in) :: type
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
     integer :: axes
     axes = lent%array%axes
+    if (present(map) .and. present(shape)) axes = max(axes, size(shape))
     lent%name = name
     lent%array%type = int(type, c_int)
     lent%array%replicated = merge(0_c_int, 1_c_int, present(shape))
@@ -1283,6 +1380,29 @@ contains
     if (axes + merge(1, 0, type == CHARS) > MAX_AXES) lent%refusal = "has too many axes"
     if (lent%refusal /= "") return
 
+    if (.not. present(map)) then
+      call place_block(lent, shape, start, halo, halo_after)
+      if (present(axis)) lent%refusal = "has an axis, but no map"
+    else if (present(start) .or. present(halo) .or. present(halo_after) .or. .not. present(shape)) then
+      lent%refusal = "has a map, and so needs a shape, and no start or halo"
+    else
+      call place_by_map(lent, shape, map, axis)
+    end if
+    if (lent%refusal /= "") return
+
+    if (present(dimensions)) then
+      lent%has_dimensions = size(dimensions) == axes
+      if (lent%has_dimensions) lent%dimensions(:axes) = dimensions
+      if (.not. lent%has_dimensions) lent%refusal = "needs one entry in dimensions for each axis"
+    end if
+    if (type == CHARS) call add_length_axis(lent)
+  end subroutine
+
+  recursive subroutine place_block(lent, shape, start, halo, halo_after)
+    type(loan), intent(inout) :: lent
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    integer :: axes
+    axes = lent%array%axes
     if (present(shape) .neqv. present(start)) lent%refusal = "needs both shape and start"
     call take(halo, "halo", 0, lent%array%before(:axes), lent%refusal)
     lent%array%after = lent%array%before
@@ -1292,12 +1412,36 @@ contains
     lent%array%shape = lent%array%count
     call take(shape, "shape", 0, lent%array%shape(:axes), lent%refusal)
     call take(start, "start", 1, lent%array%start(:axes), lent%refusal)
-    if (present(dimensions)) then
-      lent%has_dimensions = size(dimensions) == axes
-      if (lent%has_dimensions) lent%dimensions(:axes) = dimensions
-      if (.not. lent%has_dimensions) lent%refusal = "needs one entry in dimensions for each axis"
+  end subroutine
+
+  ! As sheaf_array_by_map. The map has as many axes of `shape` as the variable's other axes leave.
+  recursive subroutine place_by_map(lent, shape, map, axis)
+    type(loan), intent(inout) :: lent
+    integer, intent(in) :: shape(:)
+    type(sheaf_map), intent(in) :: map
+    integer, intent(in), optional :: axis
+    integer(c_int64_t) :: held(MAX_AXES)
+    integer :: own_axes, first, last
+    own_axes = lent%array%axes
+    held = lent%array%count
+    first = merge(1, 0, own_axes == 1)
+    if (present(axis)) first = axis
+    last = first + size(shape) - own_axes
+    if (first < 1 .or. first > own_axes .or. last < first) then
+      lent%refusal = "has a map, and so needs the axis along which that runs, and a shape that has it"
+      return
     end if
-    if (type == CHARS) call add_length_axis(lent)
+    if (held(first) /= map%length) lent%refusal = "is not as long as its map, along the map's axis"
+    if (any(held(:first - 1) /= shape(:first - 1)) .or. any(held(first + 1:own_axes) /= shape(last + 1:))) then
+      lent%refusal = "has a map, and so must have the whole of every other axis"
+    end if
+
+    lent%mapped_cells = product(held(:own_axes))
+    lent%array%axes = size(shape, kind=c_int)
+    call take(shape, "shape", 0, lent%array%shape(:size(shape)), lent%refusal)
+    lent%array%count = lent%array%shape
+    lent%array%count(first:last) = MAPPED
+    lent%array%start(first:last) = map%handle
   end subroutine
 
   ! Stores a list, if it is given, counted from 0 where the caller counts from `least`.
@@ -1335,6 +1479,7 @@ contains
       end do
       write (lent%dimensions(1), "(a, i0)") "string", lent%width
     end if
+    lent%mapped_cells = lent%mapped_cells * lent%width
     lent%width = 1
   end subroutine
 
@@ -1373,212 +1518,267 @@ contains
   ! outlive the function. It also refuses an expression, and what is no TARGET. ASYNCHRONOUS makes it
   ! refuse a vector subscript.
 
-  recursive subroutine add_int8(layout, name, data, shape, start, halo, halo_after, dimensions)
+  recursive subroutine add_int8(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
     class(sheaf_layout), intent(inout), target :: layout
     character(len=*), intent(in) :: name
     integer(c_int8_t), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    call add(layout, lend_int8(name, data, shape, start, halo, halo_after, dimensions))
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
+    call add(layout, lend_int8(name, data, shape, start, halo, halo_after, dimensions, map, axis))
   end subroutine
 
-  recursive function lend_int8(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+  recursive function lend_int8(name, data, shape, start, halo, halo_after, dimensions, map, axis) &
+      result(lent)
     character(len=*), intent(in) :: name
     integer(c_int8_t), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, INT8, shape, start, halo, halo_after, dimensions)
+    call place(lent, name, INT8, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 
-  recursive subroutine add_int16(layout, name, data, shape, start, halo, halo_after, dimensions)
+  recursive subroutine add_int16(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
     class(sheaf_layout), intent(inout), target :: layout
     character(len=*), intent(in) :: name
     integer(c_int16_t), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    call add(layout, lend_int16(name, data, shape, start, halo, halo_after, dimensions))
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
+    call add(layout, lend_int16(name, data, shape, start, halo, halo_after, dimensions, map, axis))
   end subroutine
 
-  recursive function lend_int16(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+  recursive function lend_int16(name, data, shape, start, halo, halo_after, dimensions, map, axis) &
+      result(lent)
     character(len=*), intent(in) :: name
     integer(c_int16_t), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, INT16, shape, start, halo, halo_after, dimensions)
+    call place(lent, name, INT16, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 
-  recursive subroutine add_int32(layout, name, data, shape, start, halo, halo_after, dimensions)
+  recursive subroutine add_int32(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
     class(sheaf_layout), intent(inout), target :: layout
     character(len=*), intent(in) :: name
     integer(c_int32_t), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    call add(layout, lend_int32(name, data, shape, start, halo, halo_after, dimensions))
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
+    call add(layout, lend_int32(name, data, shape, start, halo, halo_after, dimensions, map, axis))
   end subroutine
 
-  recursive function lend_int32(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+  recursive function lend_int32(name, data, shape, start, halo, halo_after, dimensions, map, axis) &
+      result(lent)
     character(len=*), intent(in) :: name
     integer(c_int32_t), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, INT32, shape, start, halo, halo_after, dimensions)
+    call place(lent, name, INT32, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 
-  recursive subroutine add_int64(layout, name, data, shape, start, halo, halo_after, dimensions)
+  recursive subroutine add_int64(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
     class(sheaf_layout), intent(inout), target :: layout
     character(len=*), intent(in) :: name
     integer(c_int64_t), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    call add(layout, lend_int64(name, data, shape, start, halo, halo_after, dimensions))
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
+    call add(layout, lend_int64(name, data, shape, start, halo, halo_after, dimensions, map, axis))
   end subroutine
 
-  recursive function lend_int64(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+  recursive function lend_int64(name, data, shape, start, halo, halo_after, dimensions, map, axis) &
+      result(lent)
     character(len=*), intent(in) :: name
     integer(c_int64_t), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, INT64, shape, start, halo, halo_after, dimensions)
+    call place(lent, name, INT64, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 
-  recursive subroutine add_float32(layout, name, data, shape, start, halo, halo_after, dimensions)
+  recursive subroutine add_float32(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
     class(sheaf_layout), intent(inout), target :: layout
     character(len=*), intent(in) :: name
     real(c_float), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    call add(layout, lend_float32(name, data, shape, start, halo, halo_after, dimensions))
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
+    call add(layout, lend_float32(name, data, shape, start, halo, halo_after, dimensions, map, axis))
   end subroutine
 
-  recursive function lend_float32(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+  recursive function lend_float32(name, data, shape, start, halo, halo_after, dimensions, map, axis) &
+      result(lent)
     character(len=*), intent(in) :: name
     real(c_float), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, FLOAT32, shape, start, halo, halo_after, dimensions)
+    call place(lent, name, FLOAT32, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 
-  recursive subroutine add_float64(layout, name, data, shape, start, halo, halo_after, dimensions)
+  recursive subroutine add_float64(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
     class(sheaf_layout), intent(inout), target :: layout
     character(len=*), intent(in) :: name
     real(c_double), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    call add(layout, lend_float64(name, data, shape, start, halo, halo_after, dimensions))
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
+    call add(layout, lend_float64(name, data, shape, start, halo, halo_after, dimensions, map, axis))
   end subroutine
 
-  recursive function lend_float64(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+  recursive function lend_float64(name, data, shape, start, halo, halo_after, dimensions, map, axis) &
+      result(lent)
     character(len=*), intent(in) :: name
     real(c_double), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, FLOAT64, shape, start, halo, halo_after, dimensions)
+    call place(lent, name, FLOAT64, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 
-  recursive subroutine add_complex64(layout, name, data, shape, start, halo, halo_after, dimensions)
+  recursive subroutine add_complex64(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
     class(sheaf_layout), intent(inout), target :: layout
     character(len=*), intent(in) :: name
     complex(c_float_complex), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    call add(layout, lend_complex64(name, data, shape, start, halo, halo_after, dimensions))
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
+    call add(layout, lend_complex64(name, data, shape, start, halo, halo_after, dimensions, map, axis))
   end subroutine
 
-  recursive function lend_complex64(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+  recursive function lend_complex64(name, data, shape, start, halo, halo_after, dimensions, map, axis) &
+      result(lent)
     character(len=*), intent(in) :: name
     complex(c_float_complex), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, COMPLEX64, shape, start, halo, halo_after, dimensions)
+    call place(lent, name, COMPLEX64, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 
-  recursive subroutine add_complex128(layout, name, data, shape, start, halo, halo_after, dimensions)
+  recursive subroutine add_complex128(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
     class(sheaf_layout), intent(inout), target :: layout
     character(len=*), intent(in) :: name
     complex(c_double_complex), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    call add(layout, lend_complex128(name, data, shape, start, halo, halo_after, dimensions))
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
+    call add(layout, lend_complex128(name, data, shape, start, halo, halo_after, dimensions, map, axis))
   end subroutine
 
-  recursive function lend_complex128(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+  recursive function lend_complex128(name, data, shape, start, halo, halo_after, dimensions, map, axis) &
+      result(lent)
     character(len=*), intent(in) :: name
     complex(c_double_complex), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, COMPLEX128, shape, start, halo, halo_after, dimensions)
+    call place(lent, name, COMPLEX128, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 
-  recursive subroutine add_logical(layout, name, data, shape, start, halo, halo_after, dimensions)
+  recursive subroutine add_logical(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
     class(sheaf_layout), intent(inout), target :: layout
     character(len=*), intent(in) :: name
     logical, intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    call add(layout, lend_logical(name, data, shape, start, halo, halo_after, dimensions))
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
+    call add(layout, lend_logical(name, data, shape, start, halo, halo_after, dimensions, map, axis))
   end subroutine
 
-  recursive function lend_logical(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+  recursive function lend_logical(name, data, shape, start, halo, halo_after, dimensions, map, axis) &
+      result(lent)
     character(len=*), intent(in) :: name
     logical, intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, BOOL, shape, start, halo, halo_after, dimensions)
+    call place(lent, name, BOOL, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 
-  recursive subroutine add_bool(layout, name, data, shape, start, halo, halo_after, dimensions)
+  recursive subroutine add_bool(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
     class(sheaf_layout), intent(inout), target :: layout
     character(len=*), intent(in) :: name
     logical(c_bool), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    call add(layout, lend_bool(name, data, shape, start, halo, halo_after, dimensions))
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
+    call add(layout, lend_bool(name, data, shape, start, halo, halo_after, dimensions, map, axis))
   end subroutine
 
-  recursive function lend_bool(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+  recursive function lend_bool(name, data, shape, start, halo, halo_after, dimensions, map, axis) &
+      result(lent)
     character(len=*), intent(in) :: name
     logical(c_bool), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, BOOL, shape, start, halo, halo_after, dimensions)
+    call place(lent, name, BOOL, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 
-  recursive subroutine add_text(layout, name, data, shape, start, halo, halo_after, dimensions)
+  recursive subroutine add_text(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
     class(sheaf_layout), intent(inout), target :: layout
     character(len=*), intent(in) :: name
     character(len=*), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    call add(layout, lend_text(name, data, shape, start, halo, halo_after, dimensions))
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
+    call add(layout, lend_text(name, data, shape, start, halo, halo_after, dimensions, map, axis))
   end subroutine
 
-  recursive function lend_text(name, data, shape, start, halo, halo_after, dimensions) result(lent)
+  recursive function lend_text(name, data, shape, start, halo, halo_after, dimensions, map, axis) &
+      result(lent)
     character(len=*), intent(in) :: name
     character(len=*), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
+    type(sheaf_map), intent(in), optional :: map
+    integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, CHARS, shape, start, halo, halo_after, dimensions)
+    call place(lent, name, CHARS, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 end module
