@@ -112,6 +112,11 @@ class Types(ClusterTest):
         assert_array_equal(dataset.texts.isel(z=1, x=[0, 3]), ARRAYS["texts"][1][:, [0, 3]])
         assert_array_equal(dataset.transposed[1:3, 2], ARRAYS["transposed"][1:3, 2])
 
+    def test_texts_in_fortrans_order_keep_their_dimension_names(self):
+        self.job.save("f", 1, {"t": sheaf.Whole(ARRAYS["transposed"], dims=["x", "y", "z"])})
+        stored = self.job.find("f").arrays["t"]
+        self.assertEqual((stored.order, stored.shape, stored.dims), ("F", (4, 3, 2), ("x", "y", "z")))
+
     def test_python_reads_what_c_has_saved(self):
         (self.folder / "types.c").write_text(FROM_C)
         self.succeeds("cc types.c $(pkg-config --cflags --libs sheaf) && ./a.out")

@@ -1,8 +1,8 @@
-"""Numpy arrays as blocks. Nothing here copies an array: what would need that is an error."""
+"""Numpy arrays as blocks."""
 
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any, Literal, NamedTuple, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,16 +10,15 @@ from numpy.typing import NDArray
 from . import _native
 from ._map import Map, native_mapping
 from ._metadata import Attrs, PlainMetadata, plain_attrs, plain_dims
+from ._staging import Cells, Order, Staged, as_numpy
 from ._types import CHAR, dtype_of, element_of, text_length, with_fastest, without_fastest
-
-Order: TypeAlias = Literal["C", "F"]
 
 
 @dataclass(frozen=True)
 class Block:
     """This rank's part of an array of `shape`, which begins at the index `start`.
 
-    `data` is contiguous in `order`, and includes the halo, which is neither saved nor loaded.
+    `data` includes the halo, which is neither saved nor loaded. It is copied unless it is contiguous in `order`.
     `halo` gives the cells at each end of every axis, or a (before, after) pair for each axis.
     `dims` has a name for each axis, and `attrs` the array's attributes. Ranks that give one must agree.
 
@@ -28,7 +27,7 @@ class Block:
     place, and the whole of every other axis.
     """
 
-    data: NDArray[Any]
+    data: Cells
     shape: Sequence[int]
     start: Sequence[int] | None = None
     halo: int | Sequence[tuple[int, int]] = 0
@@ -43,13 +42,13 @@ class Block:
 class Whole:
     """An array that is the same on every rank, with a name for each axis, and attributes."""
 
-    data: NDArray[Any] | np.generic
+    data: Cells
     dims: Sequence[str] = ()
     attrs: Attrs = field(default_factory=dict)
 
 
-# A plain array or a numpy scalar is whole, and the same on every rank. A list of blocks stands for one.
-Arrays: TypeAlias = Mapping[str, Block | Sequence[Block] | Whole | NDArray[Any] | np.generic]
+# A plain array or a scalar is whole, and the same on every rank. A list of blocks stands for one.
+Arrays: TypeAlias = Mapping[str, Block | Sequence[Block] | Whole | Cells]
 
 
 @dataclass(frozen=True)
@@ -86,6 +85,7 @@ class NativeBlock(NamedTuple):
     part: tuple[list[int], list[int]] | None
     halo: tuple[list[int], list[int]]
     memory: memoryview
+    staged: Staged
     mapping: tuple[_native.Map, int, int] | None = None
 
 
@@ -117,7 +117,7 @@ def _block(name: str, value: Any, stored: Mapping[str, Stored]) -> NativeBlock:
     block = _part(name, value) if isinstance(value, Block) else _whole(name, value, stored)
     if block.element != CHAR:
         return block
-    length = np.asarray(value.data if isinstance(value, Block | Whole) else value).itemsize
+    length = block.staged.cells.itemsize
     found = stored.get(name)
     if found and not found._has_length_axis and length == 1:
         return block
@@ -142,42 +142,45 @@ def _with_length_axis(block: NativeBlock, length: int) -> NativeBlock:
 
 def _dims(name: str, value: Block | Whole) -> list[str]:
     dims = plain_dims(name, value.dims)
-    if not dims or _element(name, value.data) != CHAR:
+    data = value.data
+    if not dims or not isinstance(data, np.ndarray | np.generic) or data.dtype.kind != "S":
         return dims
+    is_fortran = value.order == "F" if isinstance(value, Block) else data.flags.fnc
     # This is xarray's name for such an axis.
-    length_axis = f"string{np.asarray(value.data).itemsize}"
-    return with_fastest(dims, length_axis, _block(name, value, {}).is_fortran)
+    return with_fastest(dims, f"string{data.itemsize}", is_fortran and len(dims) > 1)
 
 
-def _whole(
-    name: str, value: Whole | NDArray[Any] | np.generic, stored: Mapping[str, Stored]
-) -> NativeBlock:
-    data = value.data if isinstance(value, Whole) else value
-    element = _element(name, data)
-    # An array such as one of shape (5, 1) is in both orders, and so suits whichever is stored.
-    wants_fortran = name in stored and stored[name].order == "F"
-    is_fortran = data.flags.f_contiguous and (wants_fortran or not data.flags.c_contiguous)
-    zeros, memory = [0] * data.ndim, _memory(name, data, "F" if is_fortran else "C")
-    return NativeBlock(name, element, is_fortran, list(data.shape), None, (zeros, zeros), memory)
+def _whole(name: str, value: Whole | Cells, stored: Mapping[str, Stored]) -> NativeBlock:
+    data = as_numpy(name, value.data if isinstance(value, Whole) else value)
+    is_fortran = data.flags.f_contiguous
+    # An array such as one of shape (5, 1) is in both orders, and a view with gaps in neither. Those suit whichever is stored.
+    if data.flags.c_contiguous == is_fortran:
+        is_fortran = name in stored and stored[name].order == "F"
+    staged = Staged.of(data, "F" if is_fortran else "C")
+    element, zeros = _element(name, staged.cells), [0] * data.ndim
+    return NativeBlock(name, element, is_fortran, list(data.shape), None, (zeros, zeros), staged.memory(), staged)
 
 
 def _mapped(name: str, block: Block, cells: Map) -> NativeBlock:
-    element, shape = _element(name, block.data), list(block.shape)
+    staged = Staged.of(as_numpy(name, block.data), block.order)
+    element, shape = _element(name, staged.cells), list(block.shape)
     if block.start is not None or np.any(block.halo):
         raise ValueError(f"its array {name} has a map, and so no start or halo; list ghosts in the map")
     if any(length < 0 for length in shape):
         raise ValueError(f"its array {name} has a negative extent")
-    mapping = native_mapping(name, cells, block.axis, shape, block.data.shape)
-    zeros, memory = [0] * len(shape), _memory(name, block.data, block.order)
-    return NativeBlock(name, element, block.order == "F", shape, None, (zeros, zeros), memory, mapping)
+    mapping = native_mapping(name, cells, block.axis, shape, staged.cells.shape)
+    zeros = [0] * len(shape)
+    return NativeBlock(name, element, block.order == "F", shape, None, (zeros, zeros), staged.memory(), staged, mapping)
 
 
 def _part(name: str, block: Block) -> NativeBlock:
+    if block.order not in ("C", "F"):
+        raise ValueError(f"its array {name} has the order {block.order!r}, which is neither C nor F")
     if block.map is not None:
         return _mapped(name, block, block.map)
     if block.start is None or block.axis is not None:
         raise ValueError(f"its array {name} needs either a start, or a map and its axis")
-    data, element = block.data, _element(name, block.data)
+    data = as_numpy(name, block.data)
     halo = [(block.halo, block.halo)] * data.ndim if isinstance(block.halo, int) else block.halo
     if {len(block.shape), len(block.start), len(halo)} != {data.ndim}:
         raise ValueError(f"its array {name} needs a shape, a start and a halo of {data.ndim} axes")
@@ -185,9 +188,10 @@ def _part(name: str, block: Block) -> NativeBlock:
     count = [held - sum(ends) for held, ends in zip(data.shape, halo)]
     if any(cells < 0 for cells in [*block.shape, *block.start, *before, *after, *count]):
         raise ValueError(f"its array {name} has a negative extent, or is smaller than its halo")
-    part, memory = (list(block.start), count), _memory(name, data, block.order)
-    is_fortran = block.order == "F"
-    return NativeBlock(name, element, is_fortran, list(block.shape), part, (before, after), memory)
+    interior = tuple(slice(first, first + cells) for first, cells in zip(before, count))
+    staged = Staged.of(data, block.order, interior)
+    element, part = _element(name, staged.cells), (list(block.start), count)
+    return NativeBlock(name, element, block.order == "F", list(block.shape), part, (before, after), staged.memory(), staged)
 
 
 def _element(name: str, data: object) -> str:
@@ -196,13 +200,3 @@ def _element(name: str, data: object) -> str:
             f"its array {name} is of type {type(data).__name__}, not a plain numpy array"
         )
     return element_of(name, data.dtype)
-
-
-def _memory(name: str, data: NDArray[Any] | np.generic, order: Order) -> memoryview:
-    if not {"C": data.flags.c_contiguous, "F": data.flags.f_contiguous}.get(order):
-        raise ValueError(
-            f"its array {name} is not contiguous in {order} order; give all of it, and its halo"
-        )
-    memory = np.asarray(data).reshape(-1, order=order).view(np.uint8).data
-    # A scalar has just been copied, so a load into it would be lost.
-    return memory.toreadonly() if isinstance(data, np.generic) else memory

@@ -163,7 +163,7 @@ class Job:
     def saving(self) -> Saving | None:
         """The save in the background that began last."""
         last = self._job.saving()
-        return last and Saving(last)
+        return None if last is None else Saving(last)
 
     def find(self, file: str, checkpoint: int | None = None) -> Checkpoint:
         """A checkpoint, or the newest, and what it holds."""
@@ -173,7 +173,11 @@ class Job:
         """Fills arrays from a checkpoint, or from the newest, and gives its number."""
 
         def fill(found: Checkpoint) -> int:
-            return self._job.load(found._pinned, describe(arrays, found.arrays))
+            blocks = describe(arrays, found.arrays)
+            number = self._job.load(found._pinned, blocks)
+            for block in blocks:
+                block.staged.hand_back()
+            return number
 
         return self._with_found(file, checkpoint, fill)
 
