@@ -21,6 +21,7 @@ take their calls in order.
 | `every_type` and `metadata` in `interface.f90` | each added one static variable under two names, which is now refused. The second name has a variable of its own | the same checks |
 | `components` in `interface.f90` | `cells(2:2)%q` has one cell, and flang takes it for contiguous. gfortran must still refuse it, and other compilers `cells(2:3)%q` | the same under gfortran |
 | `mistakes.py` | `float16` can now be saved, so the type that is refused is `float128` | the same |
+| `a_list_that_means_other_bytes_is_refused` | likewise its unknown type is `int4`, and no longer `bool` | the same |
 | `test_installed.py` | the functions that only the Fortran module calls are declared there, and not in the header | the same |
 
 ## Weaker, and not justified

@@ -36,9 +36,10 @@ def dtype_of(element: str) -> np.dtype[Any]:
     if element not in _BITS:
         return np.dtype("S1" if element == CHAR else element)
     try:
-        return np.dtype(getattr(importlib.import_module("ml_dtypes"), element))
+        scalar: type[np.generic] = getattr(importlib.import_module("ml_dtypes"), element)
     except ImportError:
         return _RECORDS[element]
+    return np.dtype(scalar)
 
 
 def text_length(element: str, shape: Sequence[int], is_fortran: bool) -> int | None:

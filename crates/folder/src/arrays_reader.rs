@@ -231,7 +231,7 @@ mod tests {
             ("\"version\": 1", "\"version\": 2"),
             ("\"byte_order\": \"", "\"byte_order\": \"not "),
             ("\"offset\": 0", "\"offset\": 8"),
-            ("\"int8\"", "\"bool\""),
+            ("\"int8\"", "\"int4\""),
         ] {
             assert!(read_array_list(text.replace(right, wrong).as_bytes()).is_err(), "{wrong}");
         }

@@ -69,4 +69,6 @@ pub use sheaf_net::Interface;
 pub use sheaf_net::os::Location;
 #[doc(hidden)]
 pub use unwind::run_c_function;
-pub use view::{ArrayElement, Bfloat16, Bool, Char, Float8E4m3fn, Float8E5m2, Float16, View, ViewMut};
+pub use view::{
+    ArrayElement, Bfloat16, Bool, Char, Float8E4m3fn, Float8E5m2, Float16, View, ViewMut,
+};

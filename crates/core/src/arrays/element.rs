@@ -61,7 +61,12 @@ impl Element {
     /// The bytes in one cell.
     pub fn size(self) -> u64 {
         match self {
-            Self::Int8 | Self::Uint8 | Self::Char | Self::Bool | Self::Float8E4m3fn | Self::Float8E5m2 => 1,
+            Self::Int8
+            | Self::Uint8
+            | Self::Char
+            | Self::Bool
+            | Self::Float8E4m3fn
+            | Self::Float8E5m2 => 1,
             Self::Int16 | Self::Uint16 | Self::Float16 | Self::Bfloat16 => 2,
             Self::Int32 | Self::Uint32 | Self::Float32 => 4,
             Self::Int64 | Self::Uint64 | Self::Float64 | Self::Complex64 => 8,

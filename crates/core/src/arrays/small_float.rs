@@ -18,7 +18,8 @@ impl SmallFloat {
     /// The bytes of the nearest value to `number`, unless that is out of range.
     pub fn bytes_of(self, number: f64) -> Option<Vec<u8>> {
         let sign_at = self.exponent_bits + self.fraction_bits;
-        let bits = u16::from(number.is_sign_negative()) << sign_at | self.magnitude(number.abs())?;
+        let bits =
+            u16::from(number.is_sign_negative()) << sign_at | self.magnitude(number.abs())?;
         Some(if sign_at < 8 { vec![bits as u8] } else { bits.to_ne_bytes().to_vec() })
     }
 
@@ -53,7 +54,10 @@ mod tests {
         const NONE: u16 = u16::MAX;
         for (format, expected) in [
             (SmallFloat::FLOAT16, [0, 0x3c00, 0x2e66, 0x5f00, 0x7bff, NONE, 1, 0x7c00, 0x7e00]),
-            (SmallFloat::BFLOAT16, [0, 0x3f80, 0x3dcd, 0x43e0, 0x4780, 0x60ad, 0x3381, 0x7f80, 0x7fc0]),
+            (
+                SmallFloat::BFLOAT16,
+                [0, 0x3f80, 0x3dcd, 0x43e0, 0x4780, 0x60ad, 0x3381, 0x7f80, 0x7fc0],
+            ),
             (SmallFloat::E4M3FN, [0, 0x38, 0x1d, 0x7e, NONE, NONE, 0, NONE, 0x7f]),
             (SmallFloat::E5M2, [0, 0x3c, 0x2e, 0x5f, NONE, NONE, 0, 0x7c, 0x7e]),
         ] {
