@@ -19,7 +19,7 @@ module sheaf
   private
   public :: sheaf_join, sheaf_join_as, sheaf_leave, sheaf_rank, sheaf_size, sheaf_last_error
   public :: sheaf_save, sheaf_load, sheaf_begin_save, sheaf_test, sheaf_wait, sheaf_lend
-  public :: sheaf_map_new, sheaf_map_free
+  public :: sheaf_map_new, sheaf_map_free, sheaf_should_stop, sheaf_version
   public :: sheaf_write_all, sheaf_read_all, sheaf_get_attribute, sheaf_get_dimension
 
   integer, parameter, public :: SHEAF_OK = 0, SHEAF_INVALID = 1, SHEAF_NOT_COMMITTED = 2, &
@@ -341,6 +341,17 @@ module sheaf
       integer(c_int64_t), value :: map
     end subroutine
 
+    integer(c_int) function c_should_stop(job, flag, answer) bind(c, name="sheaf_should_stop")
+      import
+      type(c_ptr), value :: job
+      integer(c_int), value :: flag
+      integer(c_int), intent(inout) :: answer
+    end function
+
+    type(c_ptr) function c_version() bind(c, name="sheaf_version")
+      import
+    end function
+
     type(c_ptr) function c_last_error() bind(c, name="sheaf_last_error")
       import
     end function
@@ -476,10 +487,28 @@ contains
   recursive function sheaf_last_error()
     ! Under -fno-automatic, gfortran loses the length of a RESULT that has a name of its own.
     character(len=:), allocatable :: sheaf_last_error
-    character(kind=c_char), pointer :: letters(:)
-    call c_f_pointer(c_last_error(), letters, [strlen(c_last_error())])
-    call put(sheaf_last_error, transfer(letters, repeat(" ", size(letters))))
+    call put_from_c(sheaf_last_error, c_last_error())
   end function
+
+  ! The library's release, commit and digest of its sources.
+  recursive function sheaf_version()
+    character(len=:), allocatable :: sheaf_version
+    call put_from_c(sheaf_version, c_version())
+  end function
+
+  ! `answer` is true on all ranks if any rank's `flag` is, if the job's time is nearly up, or after an error.
+  recursive subroutine sheaf_should_stop(job, answer, status, flag)
+    type(sheaf_job), intent(in) :: job
+    logical, intent(out) :: answer
+    integer, intent(out) :: status
+    logical, intent(in), optional :: flag
+    integer(c_int) :: own, of_all
+    own = 0
+    if (present(flag)) own = merge(1_c_int, 0_c_int, flag)
+    of_all = 1
+    status = c_should_stop(job%handle, own, of_all)
+    answer = of_all /= 0
+  end subroutine
 
   ! In every call, `checkpoint` is an integer of 32 or 64 bits.
   recursive subroutine sheaf_save(job, file, checkpoint, layout, status, add_fields, lent)
@@ -1499,6 +1528,14 @@ contains
     character(len=*), intent(in) :: value
     allocate(character(len=len(value)) :: text)
     text(:) = value
+  end subroutine
+
+  recursive subroutine put_from_c(text, value)
+    character(len=:), allocatable, intent(out) :: text
+    type(c_ptr), intent(in) :: value
+    character(kind=c_char), pointer :: letters(:)
+    call c_f_pointer(value, letters, [strlen(value)])
+    call put(text, transfer(letters, repeat(" ", size(letters))))
   end subroutine
 
   pure function c_text(text)

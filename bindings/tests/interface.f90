@@ -63,6 +63,7 @@ program interface_test
   call sections()
   call bounds()
   call metadata()
+  call stopping()
   call sheaf_leave(job, status)
 
 contains
@@ -394,6 +395,15 @@ contains
     call loaded%add("snow", whole)
     call sheaf_load(job, "bounds", number, loaded, status)
     call expect(status == SHEAF_OK .and. all(whole == snow), "bounds that end at -1")
+  end subroutine
+
+  subroutine stopping()
+    logical :: stops
+    call sheaf_should_stop(job, stops, status)
+    call expect(status == SHEAF_OK .and. .not. stops, "no reason to stop")
+    call sheaf_should_stop(job, stops, status, flag=me == 1)
+    call expect(status == SHEAF_OK .and. stops, "one rank's flag")
+    call expect(index(sheaf_version(), ".") > 1 .and. index(sheaf_version(), "+") > 5, "the version")
   end subroutine
 
   subroutine pieces()

@@ -21,7 +21,8 @@ class Installed(ClusterTest):
         header = self.succeeds(f"cc -E -P {PREFIX}/include/sheaf.h")
         module = (PREFIX / "share/sheaf/sheaf.f90").read_text()
         declared = re.findall(r"\b(sheaf_\w+)\s*\(", header) + re.findall(r'name="(sheaf_fortran_\w+)"', module)
-        self.assertEqual(sorted(declared), listed)
+        inline = re.findall(r"static inline \w+ (sheaf_\w+)", header)
+        self.assertEqual(sorted(name for name in declared if name not in inline), listed)
 
     def test_the_library_and_the_command_have_one_version_that_names_their_sources(self):
         (self.folder / "version.c").write_text("#include <sheaf.h>\n#include <stdio.h>\nint main(void) { puts(sheaf_version()); }")
