@@ -13,7 +13,7 @@ MISTAKES = {
     "a: float64(2, 3)": {"a": np.asfortranarray(GOOD)},
     "neither C nor F": {"a": sheaf.Block(GOOD, (2, 3), (0, 0), order="K")},
     "cannot hold object": {"a": GOOD.astype(object)},
-    "cannot hold float16": {"a": GOOD.astype("f2")},
+    "cannot hold float128": {"a": GOOD.astype("f16")},
     "of type list": {"a": GOOD.tolist()},
     "of type MaskedArray": {"a": np.ma.array(GOOD)},
     "is outside": {"a": sheaf.Block(GOOD, (2, 3), (1, 0))},

@@ -11,6 +11,7 @@ from . import _native
 from ._map import Map, native_mapping
 from ._metadata import Attrs, PlainMetadata, plain_attrs, plain_dims
 from ._staging import Cells, Order, Staged, as_numpy
+from ._types import CHAR, dtype_of, element_of, text_length, with_fastest, without_fastest
 
 
 @dataclass(frozen=True)
@@ -60,6 +61,20 @@ class Stored:
     offset: int
     dims: tuple[str, ...] = ()
     attrs: Attrs = field(default_factory=dict, hash=False)
+    # Whether it is stored with one more axis, which is the length of its texts.
+    _has_length_axis: bool = field(default=False, repr=False)
+
+
+def stored_array(
+    element: str, shape: Sequence[int], is_fortran: bool, offset: int, dims: Sequence[str], attrs: Attrs
+) -> Stored:
+    """An array of a checkpoint, as numpy sees it."""
+    order: Order = "F" if is_fortran else "C"
+    length = text_length(element, shape, is_fortran)
+    if length is None:
+        return Stored(dtype_of(element), tuple(shape), order, offset, tuple(dims), attrs)
+    shape, dims = without_fastest(shape, is_fortran), without_fastest(dims, is_fortran)
+    return Stored(np.dtype(f"S{length}"), shape, order, offset, dims, attrs, _has_length_axis=True)
 
 
 class NativeBlock(NamedTuple):
@@ -76,16 +91,13 @@ class NativeBlock(NamedTuple):
 
 def describe(arrays: Arrays, stored: Mapping[str, Stored] | None = None) -> list[NativeBlock]:
     """The blocks for a save, or for a load from `stored` arrays."""
-    return [
-        _part(name, value) if isinstance(value, Block) else _whole(name, value, stored or {})
-        for name, value in _one_by_one(arrays)
-    ]
+    return [_block(name, value, stored or {}) for name, value in _one_by_one(arrays)]
 
 
 def describe_metadata(arrays: Arrays, attrs: Attrs | None) -> PlainMetadata:
     """The dimension names and attributes for a save."""
     of_arrays = [
-        (name, plain_dims(name, value.dims), plain_attrs(value.attrs))
+        (name, _dims(name, value), plain_attrs(value.attrs))
         for name, value in _one_by_one(arrays)
         if isinstance(value, Block | Whole)
     ]
@@ -99,6 +111,43 @@ def _one_by_one(arrays: Arrays) -> Iterator[tuple[str, Any]]:
             yield from ((name, block) for block in value)
         else:
             yield name, value
+
+
+def _block(name: str, value: Any, stored: Mapping[str, Stored]) -> NativeBlock:
+    block = _part(name, value) if isinstance(value, Block) else _whole(name, value, stored)
+    if block.element != CHAR:
+        return block
+    length = block.staged.cells.itemsize
+    found = stored.get(name)
+    if found and not found._has_length_axis and length == 1:
+        return block
+    if len(block.shape) < 2:
+        # Such a list has no order, but its characters have. A save takes C's, as Fortran's does.
+        block = block._replace(is_fortran=found is not None and found.order == "F")
+    return _with_length_axis(block, length)
+
+
+def _with_length_axis(block: NativeBlock, length: int) -> NativeBlock:
+    def extended(axes: list[int], fastest: int) -> list[int]:
+        return with_fastest(axes, fastest, block.is_fortran)
+
+    part, mapping = block.part, block.mapping
+    if part is not None:
+        part = extended(part[0], 0), extended(part[1], length)
+    if mapping is not None and block.is_fortran:
+        mapping = mapping[0], mapping[1] + 1, mapping[2] + 1
+    halo = extended(block.halo[0], 0), extended(block.halo[1], 0)
+    return block._replace(shape=extended(block.shape, length), part=part, halo=halo, mapping=mapping)
+
+
+def _dims(name: str, value: Block | Whole) -> list[str]:
+    dims = plain_dims(name, value.dims)
+    data = value.data
+    if not dims or not isinstance(data, np.ndarray | np.generic) or data.dtype.kind != "S":
+        return dims
+    is_fortran = value.order == "F" if isinstance(value, Block) else data.flags.fnc
+    # This is xarray's name for such an axis.
+    return with_fastest(dims, f"string{data.itemsize}", is_fortran and len(dims) > 1)
 
 
 def _whole(name: str, value: Whole | Cells, stored: Mapping[str, Stored]) -> NativeBlock:
@@ -150,6 +199,4 @@ def _element(name: str, data: object) -> str:
         raise TypeError(
             f"its array {name} is of type {type(data).__name__}, not a plain numpy array"
         )
-    if not data.dtype.isnative or data.dtype.kind not in "iufc":
-        raise TypeError(f"its array {name} cannot hold {data.dtype}")
-    return str(data.dtype.name)
+    return element_of(name, data.dtype)
