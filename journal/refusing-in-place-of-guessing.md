@@ -38,6 +38,9 @@ No package has an HDF5 with subfiling, and MPICH 4.0 and 5.0 open no file in a s
 | ranks that open one file by two hard links | refuse, since a rank's first write could not make the copy | Tried. But the file can be copied |
 | | **the leader copies it at the open** | Chosen |
 
+**A twin.** On a full disk, a close of a file that is left to MPI removes the list of its handles, which it cannot rewrite. Each later close then took itself for the last.
+With three, the copy went while one still wrote (`paths/full_disk_retires_the_copy_under_a_third_writer`). Now the copy stays in that case, at the cost of a needless stop.
+
 **A trap.** Only the leader knows whether an abort was undone. A collective step that depended on that hung `stored/pnetcdf_abort_beside_a_writer_empties_the_file`.
 
 ## What could not be deleted

@@ -166,8 +166,16 @@ impl Guard {
             Some(saved) => return saved.map(|()| true),
             None => {}
         }
+        self.before_losing(place, &locked.record)?;
         locked.record.drafts.clear();
         locked.save().map(|()| false)
+    }
+
+    /// Without the `ledger`, each close takes itself for the last. If several are to come, the first of
+    /// them would retire the copy under the others. So a note, which takes no block, has them all leave it.
+    fn before_losing(self, place: &Place, ledger: &Record) -> io::Result<()> {
+        let has_several = ledger.drafts.iter().any(|it| it.handles > 1 && it.copy.is_some());
+        if has_several { place.make_note(self.ledger, Note::Flawed) } else { Ok(()) }
     }
 
     /// One rank copies alone, since other nodes may not see the copy's name.
@@ -217,8 +225,9 @@ impl Guard {
             Err(error) if is_full(&error) => None,
             taken => Some(taken?),
         };
-        let mut blank = Record::default();
-        let ledger = locked.as_mut().map_or(&mut blank, |locked| &mut locked.record);
+        let mut unlocked =
+            if locked.is_none() { Record::read(place, self.ledger)? } else { Record::default() };
+        let ledger = locked.as_mut().map_or(&mut unlocked, |locked| &mut locked.record);
         let was_lost = !ledger.drafts.iter().any(|it| it.members.contains(&self.member.number));
         let entry = self.entry_in(ledger);
         if was_lost && entry.copy.is_none() && previous::exists(place, self.owner)? {
@@ -236,8 +245,16 @@ impl Guard {
         let retired = if is_whole { self.retire(place, entry, ending) } else { Ok(false) };
         closing::follow_idle_writers(place, self.owner, &before, entry);
         match &mut locked {
-            Some(locked) => _ = self.save(place, locked)?.then(|| place.remove_flaws(self.ledger)),
-            None => place.note(self.ledger, Note::Record).remove()?,
+            Some(locked) => {
+                // The notes are all that the other handles of a lost ledger go by.
+                if self.save(place, locked)? && !was_lost {
+                    place.remove_flaws(self.ledger).ok();
+                }
+            }
+            None => {
+                self.before_losing(place, &unlocked)?;
+                place.note(self.ledger, Note::Record).remove()?;
+            }
         }
         match changes {
             Changes::Flawed(kind, why) => Err(kind.because(why)),
