@@ -118,8 +118,9 @@ static enum whence whence_of(int whence) {
     }
 }
 
-TAKE_OVER(seek, (MPI_File handle, MPI_Offset offset, int whence), (handle, offset, whence),
-          mpi_class(core_seek(file->core, offset, whence_of(whence))))
+TAKE_OVER_BOTH(seek, (MPI_File handle, MPI_Offset offset, int whence), (handle, offset, whence),
+               mpi_class(core_seek(file->core, offset, whence_of(whence))),
+               (file->view.has_pointer = false, NATIVE_FILE(seek, (handle, offset, whence))))
 TAKE_OVER(seek_shared, (MPI_File handle, MPI_Offset offset, int whence), (handle, offset, whence),
           mpi_class(core_seek_shared(file->core, offset, whence_of(whence))))
 TAKE_OVER(get_position_shared, (MPI_File handle, MPI_Offset *offset), (handle, offset),

@@ -17,7 +17,7 @@ struct comm {
 
 struct mode {
     bool is_valid, reads, writes, create, exclusive, truncate, append, delete_on_close, sequential;
-    bool is_hdf5, is_whole_job;
+    bool is_hdf5, is_whole_job, is_update;
     uint64_t job;
 };
 
@@ -102,6 +102,10 @@ int core_abort(struct core_file *file);
 void core_announce_end(struct core_file *file);
 bool core_must_wait_to_end(struct core_file *file);
 void core_finish(void);
+/* Collective, in MPI_Finalize. Lets the second function wait for the other ranks of the `job`. */
+void ending_prepare(struct comm job);
+/* Says that this process has finalized MPI, and is exiting with 0. */
+void ending_with_success(void);
 /* For a thread of the shim's. The program's thread-local data could fill a stack of the usual size. */
 size_t core_stack_size(void);
 /* MPI_Finalize closes the files in the order of these numbers, the oldest first among equals. */

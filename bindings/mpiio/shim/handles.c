@@ -191,7 +191,7 @@ void route_alone(const char *path, struct route *route) {
 }
 
 struct route route_together(MPI_Comm comm, const char *path) {
-    struct route route = {LEFT_TO_MPI, ""};
+    struct route route = {.kind = LEFT_TO_MPI};
     if (!path || !is_intracommunicator(comm)) return route;
     int rank;
     PMPI_Comm_rank(comm, &rank);

@@ -389,7 +389,7 @@ void enter_job(void) {
      * has no name service or a shared one. See journal/job-names.md. */
     bool is_everywhere = is_on_every_rank();
     if (is_everywhere || !HAS_PRIVATE_BOARD) is_board_usable = at_board(claim_place);
-    has_entered = getenv("SHEAF_PATHS") && at_board(sign_in);
+    has_entered = (getenv("SHEAF_PATHS") || getenv("SHEAF_STORE") || getenv("SHEAF_CLUSTER")) && at_board(sign_in);
     if (!is_everywhere) return;
     if (!is_board_usable) return meet_without_board(rank);
     if (at_board(call_roll)) return meet_whole_job(MPI_COMM_WORLD);

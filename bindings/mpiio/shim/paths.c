@@ -123,6 +123,13 @@ static int open_same_version(struct file *file, MPI_Comm comm, const char *path,
     return native.code;
 }
 
+/* An open that may create the file is a save's if it cannot read, or if it is a library's that begins afresh. */
+static bool may_restart(const struct file *file, int mode, enum clobber clobber) {
+    if (!(mode & MPI_MODE_CREATE)) return !(mode & MPI_MODE_WRONLY) && clobber == NO_CLOBBER;
+    if (mode & (MPI_MODE_WRONLY | MPI_MODE_EXCL) || file->is_created_by_pnetcdf) return false;
+    return !(file->may_be_hdf5 && find_caller(file->opener, contains_hdf5));
+}
+
 int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
               enum clobber clobber) {
     struct comm ranks = ranks_of(comm);
@@ -141,6 +148,8 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         .deletes = file->mode & MPI_MODE_DELETE_ON_CLOSE,
         .is_written_by_mpi = is_written,
         .is_opened_again = file->is_main_handle,
+        .is_update = file->route.is_update,
+        .may_restart = may_restart(file, mode, clobber),
         .clobber = clobber,
     };
     if (!request.writes) info = without_deferred_open(info);
@@ -271,6 +280,8 @@ static int end_path(struct file *file, enum ending ending) {
     bool has_committed = false, is_in_place = false;
     end_watch(&file->watch);
     path_free_alarm(file->watch.alarm);
+    path_free_view(file->view.layout);
+    if (file->is_unfinished) path_leave_unfinished(file->path);
     /* A program that has not waited for a nonblocking write may have closed the file under it. */
     bool is_unfinished = file->watch.running > 0 || file->watch.untold > 0;
     path_after(file->path, false, file->watch.has_failed || is_unfinished);
@@ -335,12 +346,17 @@ static pid_t finalized_process;
 
 static void remove_replaced(int status, void *unused __attribute__((unused))) {
     /* A child that was forked since has this handler too. */
-    if (status == 0 && getpid() == finalized_process) path_exit_with_success();
+    if (status != 0 || getpid() != finalized_process) return;
+    ending_with_success();
+    path_exit_with_success();
 }
 
 void remove_replaced_at_exit(void) {
     /* Unless all ranks are known to have loaded this library, a collective call could hang. */
-    if (do_all_ranks_finalize_here()) path_finalize(ranks_of(MPI_COMM_WORLD));
+    if (do_all_ranks_finalize_here()) {
+        path_finalize(ranks_of(MPI_COMM_WORLD));
+        ending_prepare(ranks_of(MPI_COMM_WORLD));
+    }
     if (is_aborting) return;
     finalized_process = getpid();
     on_exit(remove_replaced, NULL);
@@ -348,6 +364,7 @@ void remove_replaced_at_exit(void) {
 
 int delete_path(const char *path, MPI_Info info) {
     bool had_draft = false;
+    expect_old_versions();
     int class = mpi_class(path_delete(path, job_name(MPI_COMM_SELF), &had_draft));
     if (class != MPI_SUCCESS) return fail_without_file(class);
     return had_draft ? MPI_SUCCESS : NATIVE_FILE(delete, (path, info));

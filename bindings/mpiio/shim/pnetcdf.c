@@ -219,7 +219,7 @@ static struct route route_of_query(const char *path) {
     int has_begun, has_ended;
     PMPI_Initialized(&has_begun);
     PMPI_Finalized(&has_ended);
-    struct route route = {LEFT_TO_MPI, ""};
+    struct route route = {.kind = LEFT_TO_MPI};
     if (path && has_begun && !has_ended) route_alone(path, &route);
     return route;
 }

@@ -18,14 +18,18 @@ static bool has_gaps(MPI_Datatype tile) {
 int after_view(struct file *file, int code, MPI_Offset displacement, MPI_Datatype elementary,
                MPI_Datatype tile, const char *representation) {
     static _Atomic uint64_t views;
+    path_free_view(file->view.layout);
     file->view = (struct path_view){.kind = UNKNOWN_VIEW};
     if (code != MPI_SUCCESS || displacement < 0 || !representation) return code;
     bool has_types = elementary != MPI_DATATYPE_NULL && tile != MPI_DATATYPE_NULL;
     if (!has_types || strcasecmp(representation, "native") != 0) return code;
     MPI_Count unit;
     PMPI_Type_size_x(elementary, &unit);
-    if (has_gaps(tile)) file->view = (struct path_view){WITH_GAPS, ++views, 0, unit};
-    else file->view = (struct path_view){WITHOUT_GAPS, 0, displacement, unit};
+    if (has_gaps(tile)) file->view = (struct path_view){.kind = WITH_GAPS, .number = ++views, .unit = unit};
+    else file->view = (struct path_view){.kind = WITHOUT_GAPS, .start = displacement, .unit = unit};
+    file->view.has_pointer = true;
+    struct wanted_view wanted = {displacement, false, MPI_Type_c2f(elementary), MPI_Type_c2f(tile), NATIVE_DATA};
+    if (file->view.kind == WITH_GAPS && !(file->mode & MPI_MODE_RDONLY)) file->view.layout = path_make_view(&wanted);
     return code;
 }
 

@@ -11,6 +11,8 @@ struct route {
     enum { LEFT_TO_MPI, ORDINARY, STORED, REFUSED } kind;
     /* Of a stored file. */
     char name[1032];
+    /* Whether SHEAF_UPDATES matches the file. */
+    bool is_update;
 };
 
 /* Reads the settings, whose relative paths start at the present directory. */
@@ -20,6 +22,7 @@ void find_route(const char *path, struct route *route);
 
 struct path_handle;
 struct path_alarm;
+struct path_layout;
 struct native_open;
 
 enum clobber { NO_CLOBBER, TRUNCATE, REMOVE };
@@ -27,6 +30,7 @@ enum clobber { NO_CLOBBER, TRUNCATE, REMOVE };
 struct path_request {
     uint64_t job;
     bool is_whole_job, writes, creates, is_exclusive, deletes, is_written_by_mpi, is_opened_again;
+    bool is_update, may_restart;
     enum clobber clobber;
 };
 
@@ -66,6 +70,12 @@ void path_after(struct path_handle *handle, bool was_refused, bool has_failed);
 /* The same for a blocking write. `span` is null if it is not known. */
 void path_after_write(struct path_handle *handle, const struct comm *ranks, const struct span *span,
                       bool was_refused, bool has_failed);
+/* Where a view with gaps has its bytes. Null if that is not understood. */
+struct path_layout *path_make_view(const struct wanted_view *wanted);
+void path_free_view(struct path_layout *view);
+/* Each follows a write. Without a `view`, its bytes are not known. */
+void path_count_bytes(struct path_handle *handle, uint64_t start, uint64_t length);
+void path_count_in_view(struct path_handle *handle, const struct path_layout *view, int64_t offset, uint64_t length);
 void path_after_resize(struct path_handle *handle, struct comm ranks, bool is_empty);
 bool path_begin_close(struct path_handle *handle, struct comm ranks, enum ending ending);
 /* An alarm tells the job's other handles that the draft lacks a write. Unlike the handle, it may be
@@ -81,6 +91,8 @@ int path_sync(struct path_handle *handle);
 int path_after_sync(struct path_handle *handle, struct comm ranks);
 /* Follows the program's sync of another handle on the same draft. MPI must hold no write of this one's. */
 void path_sync_beside(struct path_handle *handle, struct path_handle *synced);
+/* Says that the close is to fail because the program has left its save unfinished. */
+void path_leave_unfinished(struct path_handle *handle);
 /* Has MPI_Finalize take this rank's changes for unsynced. */
 void path_discount_syncs(struct path_handle *handle);
 /* Has the close remembered for take_doubted_saves_back. All ranks call this, or none. */

@@ -71,6 +71,11 @@ struct file {
     struct path_view {
         enum { WITHOUT_GAPS, WITH_GAPS, UNKNOWN_VIEW } kind;
         uint64_t number, start, unit;
+        /* Of a view with gaps, if the handle writes. */
+        struct path_layout *layout;
+        /* Where the rank's own pointer is, if that is known without asking MPI. */
+        bool has_pointer;
+        MPI_Offset pointer;
     } view;
     /* Whether it was opened by ncmpi_create or ncmpi_open, and is no second handle of PnetCDF's. */
     bool is_main_handle;
@@ -213,6 +218,21 @@ struct own_write {
 /* In place of before_access and after_change. */
 int before_write(struct file *file, struct own_write *call, const struct edit *edit);
 int after_write(struct file *file, const struct own_write *call, int code);
+
+/* written_bytes.c */
+
+enum pointer { NO_POINTER, OWN_POINTER, SHARED_POINTER, ORDERED_POINTER };
+/* Where in its view a write lies. The offset is negative if that is not known. */
+struct stretch {
+    MPI_Offset offset;
+    uint64_t length;
+    enum pointer pointer;
+};
+/* Comes before a read or a write of an ordinary path. An ordered write is collective. */
+struct stretch locate_transfer(struct file *file, bool writes, enum pointer pointer, MPI_Offset offset,
+                               MPI_Count count, MPI_Datatype type);
+/* Follows it, and passes its `code` on. */
+int count_transfer(struct file *file, struct stretch stretch, int code);
 /* Follows MPI_File_set_view, which has given `code`. */
 int after_view(struct file *file, int code, MPI_Offset displacement, MPI_Datatype elementary,
                MPI_Datatype tile, const char *representation);

@@ -110,12 +110,17 @@ static int refuse_later(MPI_File handle, int code, const MPI_Request *request, i
 #define REFUSED_nonblocking(call, together)                                                        \
     (together ? (count = 0, refuse_later(handle, call, result, refusal)) : conclude(handle, refusal))
 
+#define POINTER(has_offset, is_shared, together)                                                   \
+    (has_offset ? NO_POINTER : !is_shared ? OWN_POINTER : together ? ORDERED_POINTER : SHARED_POINTER)
+
 #define TAKE_OVER_TRANSFER(name, parameters, arguments, action, writes, together, is_shared, form, \
                            has_offset, offset)                                                     \
     TAKE_OVER_BOTH(name, parameters, arguments, (NOTE_TRANSFER(file, writes), action), ({          \
         NOTE_TRANSFER(file, writes);                                                               \
         if (writes && !MAY_WAIT_##form) note_nonblocking_write(file, together);                    \
         if (writes && (is_shared || !MAY_WAIT_##form)) file->may_hold_writes_back = true;          \
+        enum pointer pointer = POINTER(has_offset, is_shared, together);                           \
+        struct stretch stretch = locate_transfer(file, writes, pointer, offset, count, type);      \
         struct own_write call = {together, has_offset, offset, count, type};                       \
         bool is_own = writes && (MAY_WAIT_##form || !together) && !is_shared;                      \
         const struct edit *edit = writes ? THIS_WRITE : NULL;                                      \
@@ -125,6 +130,7 @@ static int refuse_later(MPI_File handle, int code, const MPI_Request *request, i
                    : is_own ? after_write(file, &call, NATIVE_FILE(name, arguments))               \
                    : writes ? after_change(file, NATIVE_FILE(name, arguments))                     \
                             : after_read(NATIVE_FILE(name, arguments));                            \
+        if (!refusal) count_transfer(file, stretch, code);                                         \
         if (writes && together && !refusal && code == MPI_SUCCESS) FOLLOW_##form;                  \
         writes && !together ? AFTER_##form(code) : code;                                           \
     }))
@@ -149,21 +155,25 @@ static int after_split_write(struct file *file, int code) {
     return code;
 }
 
-#define TAKE_OVER_BEGIN(name, parameters, arguments, call, writes)                                 \
+#define TAKE_OVER_BEGIN(name, parameters, arguments, call, writes, pointer, offset)                \
     TAKE_OVER_BOTH(name, parameters, arguments,                                                    \
                    (NOTE_TRANSFER(file, writes), begin_split(file, call)), ({                      \
         NOTE_TRANSFER(file, writes);                                                               \
         if (writes) file->watch.is_in_split_write = file->may_hold_writes_back = true;             \
-        ACCESS_PATH(name, arguments, writes, true, THIS_WRITE);                                    \
+        struct stretch stretch = locate_transfer(file, writes, pointer, offset, count, type);      \
+        int code = ACCESS_PATH(name, arguments, writes, true, THIS_WRITE);                         \
+        count_transfer(file, stretch, code);                                                       \
     }))
 
 #define BEGIN_AT_POINTER(name, Count, Buffer, writes, is_shared)                                   \
     TAKE_OVER_BEGIN(name, (MPI_File handle, Buffer buffer, Count count, MPI_Datatype type),        \
-                    (handle, buffer, count, type), CALL(writes, true, NULL, is_shared), writes)
+                    (handle, buffer, count, type), CALL(writes, true, NULL, is_shared), writes,    \
+                    POINTER(false, is_shared, true), 0)
 #define BEGIN_AT_OFFSET(name, Count, Buffer, writes, is_shared)                                    \
     TAKE_OVER_BEGIN(                                                                               \
         name, (MPI_File handle, MPI_Offset at, Buffer buffer, Count count, MPI_Datatype type),     \
-        (handle, at, buffer, count, type), CALL(writes, true, &(int64_t){at}, is_shared), writes)
+        (handle, at, buffer, count, type), CALL(writes, true, &(int64_t){at}, is_shared), writes,  \
+        NO_POINTER, at)
 #define END(name, Buffer, writes)                                                                  \
     TAKE_OVER_BOTH(name, (MPI_File handle, Buffer buffer, MPI_Status *status),                     \
                    (handle, buffer, status), end_split(file, status), ({                           \

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use sheaf::drafts::{FileName, MAX_FILE_SIZE, OpenFlags};
 use sheaf::{RankMemory, Status};
-use sheaf_file::{Closing, Comm, FileState, HandleId, OpenFile, OpenOptions, SharedState};
+use sheaf_file::{
+    Closing, Comm, FileState, HandleId, Incomplete, OpenFile, OpenOptions, SharedState,
+};
 
 use crate::error::{Class, Error, Result};
 use crate::hub::HubPeers;
@@ -30,6 +32,8 @@ pub struct Mode {
     pub is_hdf5: bool,
     /// Whether all the processes of the job open it.
     pub is_whole_job: bool,
+    /// Whether `SHEAF_UPDATES` matches it.
+    pub is_update: bool,
     /// A random name that the processes of this job have agreed on through MPI, or zero.
     pub job: u64,
 }
@@ -65,16 +69,21 @@ impl File {
             check_no_local_namesake(&name, mode)
         })?;
 
-        let Mode { writes, create, exclusive, truncate, is_whole_job, job, .. } = mode;
+        let Mode { writes, create, exclusive, truncate, is_whole_job, is_update, job, .. } = mode;
         let is_hdf5 = mode.is_hdf5 && writes;
         let by_path = crate::routes::is_stored_by_name(&name);
-        let flags = OpenFlags { create, exclusive, truncate, by_path, is_hdf5 };
-        let options = OpenOptions { writes, flags, job, is_whole_job };
+        let may_restart = mode.reads && !(is_hdf5 || truncate || exclusive);
+        let flags = OpenFlags { create, exclusive, truncate, by_path, is_hdf5, may_restart };
+        let options = OpenOptions { writes, flags, job, is_whole_job, is_update };
         let opened = OpenFile::open(comm, name.clone(), options, common);
         // After any other error the store may not answer, and a second wait would only delay that error.
         let has_answered = opened.as_ref().err().is_none_or(|it| it.status == Status::NotCommitted);
-        if comm.rank == 0 && has_answered {
-            mention_incomplete(&name);
+        let is_restart = mode.reads && !create;
+        if has_answered && let Err(refusal) = comm.lead(|| look_for_incomplete(&name, is_restart)) {
+            if let Ok(open) = opened {
+                open.close(Closing::Commit).ok();
+            }
+            return Err(refusal);
         }
         match opened {
             Ok(open) => {
@@ -221,17 +230,35 @@ pub fn note_partial_write(state: &mut FileState, handle: HandleId, error: &Error
     }
 }
 
-/// Says so if a job has left an unfinished version of the file. A process looks once for each file.
-fn mention_incomplete(name: &FileName) {
+/// Says so if a job has left an unfinished version of the file. Fails an open that `is_restart` if the program takes
+/// that version for saved. Unless that is so, a process looks once for each file.
+fn look_for_incomplete(name: &FileName, is_restart: bool) -> Result<()> {
     static LOOKED_FOR: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
-    let is_first = LOOKED_FOR.lock().insert(xxhash_rust::xxh3::xxh3_64(name.as_str().as_bytes()));
-    if is_first && let Some(incomplete) = sheaf_file::find_incomplete(name) {
-        let notice = format!(
-            "a job has not finished {name}. What it wrote is in the file {incomplete}: \
-             `sheaf export` copies that out, and `sheaf rm` removes it"
-        );
-        Class::IO.because(notice).print();
+    let hash = xxhash_rust::xxh3::xxh3_64(name.as_str().as_bytes());
+    if LOOKED_FOR.lock().contains(&hash) {
+        return Ok(());
     }
+    let found = match sheaf_file::find_incomplete(name) {
+        Err(_) if !is_restart => return Ok(()),
+        found => found?,
+    };
+    if !found.as_ref().is_some_and(|found| found.is_newer) {
+        LOOKED_FOR.lock().insert(hash);
+    }
+    let Some(Incomplete { name: incomplete, is_newer }) = found else { return Ok(()) };
+    if is_newer && is_restart {
+        return Err(Class::FILE_IN_USE.because(format!(
+            "cannot open {name}: a job has ended well without closing or flushing a newer version of it, which \
+             is the file {incomplete}. To restart from that, `sheaf export` it and `sheaf import` the result \
+             as {name}. To do without it, run `sheaf rm {incomplete}`"
+        )));
+    }
+    let notice = format!(
+        "a job has not finished {name}. What it wrote is in the file {incomplete}: \
+         `sheaf export` copies that out, and `sheaf rm` removes it"
+    );
+    Class::IO.because(notice).print();
+    Ok(())
 }
 
 /// Without a name the job's other opens could not find a writer. They would read old bytes after its

@@ -115,6 +115,7 @@ struct FoundRoute {
     kind: RouteKind,
     /// A name that does not fit is too long for the store anyway.
     name: [u8; sheaf_core::FileName::MAX_LENGTH + 8],
+    is_update: bool,
 }
 
 #[c_function]
@@ -129,6 +130,7 @@ extern "C" fn read_routes() {
 unsafe extern "C" fn find_route(path: *const c_char, found: &mut FoundRoute) {
     // SAFETY: the shim passes a terminated string.
     let path = unsafe { CStr::from_ptr(path) };
+    found.is_update = ROUTES.is_update(path.to_bytes());
     found.kind = match ROUTES.route(path.to_bytes()) {
         Ok(Route::LeftToMpi) => RouteKind::LeftToMpi,
         Ok(Route::Ordinary) => RouteKind::Ordinary,
@@ -292,6 +294,11 @@ extern "C" fn path_sync_beside(handle: &Handle, synced: &Handle) {
 }
 
 #[c_function]
+extern "C" fn path_leave_unfinished(handle: &Handle) {
+    handle.lock().is_unfinished = true;
+}
+
+#[c_function]
 extern "C" fn path_discount_syncs(handle: &Handle) {
     handle.lock().discount_syncs();
 }
@@ -346,6 +353,7 @@ unsafe extern "C" fn path_delete(path: *const c_char, job: u64, had_draft: &mut 
     guarded(|| {
         // SAFETY: MPI requires a terminated string.
         if let Ok(place) = unsafe { place_of(path) } {
+            sheaf_paths::keep_before_delete(&place, job).map_err(translate)?;
             *had_draft = sheaf_paths::delete(&place, job).map_err(translate)?;
         }
         Ok(())
@@ -371,6 +379,8 @@ unsafe extern "C" fn path_of_draft(path: *const c_char, job: u64, draft: &mut [u
     if let Err(refusal) = sheaf_paths::check_no_other_copy(&place, job) {
         refusal.message.into_iter().for_each(|why| say_once(format!("{place} may be torn: {why}")));
     }
+    // If it took a deleted file for missing, the model would start cold. MPI's open refuses it.
+    let found = found.or_else(|| sheaf_paths::kept_by_another(&place, job));
     found.inspect(|found| copy_out(found.as_os_str().as_bytes(), draft)).is_some()
 }
 

@@ -3,6 +3,7 @@
 // Those macros panic if nobody is reading. `show` has functions that do not.
 #![warn(clippy::print_stdout, clippy::print_stderr)]
 
+mod accept;
 mod array_list;
 mod demo;
 mod export;
@@ -73,6 +74,7 @@ enum Command {
     Top(top::Args),
     Ls(files::ListArgs),
     Rm(files::Remove),
+    Accept(accept::Args),
     Verify(verify::Verify),
     Recover(recover::Recover),
     Purge(purge::Args),
@@ -106,6 +108,7 @@ impl Command {
             Self::Top(args) => args.run(),
             Self::Ls(args) => args.run(),
             Self::Rm(args) => args.run(),
+            Self::Accept(args) => args.run(),
             Self::Verify(args) => args.run(),
             Self::Recover(args) => args.run(),
             Self::Purge(args) => args.run(),

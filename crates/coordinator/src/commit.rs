@@ -46,6 +46,8 @@ impl Attempt<'_> {
             arrays: Default::default(),
             replaces: 0,
             lineage: None,
+            save: None,
+            mark: None,
         };
         let report = self.context.backend.commit(self, file, base, new).await?;
         events::committed(self.id, file, &report);

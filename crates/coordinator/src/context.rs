@@ -31,6 +31,8 @@ pub struct Context {
     pub(crate) renewed_servers: Arc<Mutex<Option<Arc<Servers>>>>,
     /// For how long [`Self::retry_catalog`] asks.
     pub(crate) catalog_patience: Duration,
+    /// Whether a write that lacks room searches the store for files that MPI-IO has deleted.
+    pub frees_deleted_files: bool,
 }
 
 impl Context {
@@ -53,7 +55,17 @@ impl Context {
         let renewed_servers = Arc::default();
         let catalog_patience = timeouts::maintenance_catalog_retry(&cluster);
         let host = host.clone();
-        Self { host, cluster, ledger, servers, storage, backend, renewed_servers, catalog_patience }
+        Self {
+            host,
+            cluster,
+            ledger,
+            servers,
+            storage,
+            backend,
+            renewed_servers,
+            catalog_patience,
+            frees_deleted_files: false,
+        }
     }
 
     /// The same context, with its tasks on another `host` of this machine.
@@ -83,7 +95,11 @@ impl Context {
             shared.get_or_insert_with(|| servers_of(&self.host, &latest)).clone()
         };
         let renewed = Self::with_servers(&self.host, latest, self.ledger.clone(), servers);
-        Some(Self { renewed_servers: self.renewed_servers.clone(), ..renewed })
+        Some(Self {
+            renewed_servers: self.renewed_servers.clone(),
+            frees_deleted_files: self.frees_deleted_files,
+            ..renewed
+        })
     }
 
     /// This context with the aggregators that `add` finds, if the cluster file lists none.

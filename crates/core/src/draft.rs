@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::at_most;
 use crate::image::{Blob, FileSpan, Root};
+use crate::provisional::{DraftSave, Edits, Save};
 use crate::records::{File, KeptCheckpoint};
 use crate::{AttemptId, Checkpoint, Epoch, FileName, MAX_FILE_SIZE, ObjectId};
 use crate::{RunId, SheafError, Status};
@@ -38,6 +39,8 @@ pub struct DraftRecord {
     pub is_abandoned: bool,
     /// That of its revisions and commits. Absent if it is no job's.
     pub lineage: Option<Lineage>,
+    /// How far its job has got with the save.
+    pub save: DraftSave,
     /// The opens that use it.
     #[serde(deserialize_with = "at_most::<MAX_MEMBERS, _, _>")]
     pub members: Vec<DraftMember>,
@@ -80,27 +83,42 @@ pub struct DraftBase {
     /// How many checkpoints the draft has committed, this one included. Its next commit
     /// [replaces](KeptCheckpoint::replaces) them.
     pub closes: u64,
+    /// Whether the file has been deleted. The draft needs nothing of it then, and its commit replaces every
+    /// checkpoint.
+    pub is_deleted: bool,
 }
 
 impl DraftBase {
     /// The base of a draft that has just committed `own`.
     pub fn after(own: &KeptCheckpoint) -> Self {
         let closes = own.replaces.saturating_add(1);
-        Self { number: own.number, attempt: Some(own.attempt), closes }
+        Self { number: own.number, attempt: Some(own.attempt), closes, is_deleted: false }
+    }
+
+    /// What it stands for in the `real` file. A deleted one may have been removed since, for its room.
+    pub fn within(self, real: &File) -> Self {
+        let is_gone = self.is_deleted && real.highest_number() == Checkpoint(0);
+        if is_gone { Self::default() } else { self }
     }
 
     /// Whether it is the newest checkpoint of the `real` file, or may be, if that has only its number
     /// left. A draft has its own links to what it inherits, so it does not need the description.
     pub fn is_newest_of(&self, real: &File) -> bool {
+        let base = self.within(real);
         let may_be_same = match real.newest() {
-            Ok(newest) => newest.map(|newest| newest.attempt) == self.attempt,
+            Ok(newest) => newest.map(|newest| newest.attempt) == base.attempt,
             Err(_) => true,
         };
-        may_be_same && real.highest_number() == self.number
+        may_be_same && real.highest_number() == base.number
     }
 }
 
 impl DraftRecord {
+    /// Whether a close has to commit the draft's `revision` of this number.
+    pub fn must_commit(&self, revision: Checkpoint) -> bool {
+        self.committed < revision || (self.committed == revision && self.save.is_uncommitted)
+    }
+
     /// Whether any member is at that `stage`.
     pub fn has_member_at(&self, stage: Stage) -> bool {
         self.members.iter().any(|member| member.stage == stage)
@@ -211,6 +229,8 @@ pub struct OpenFlags {
     /// HDF5 writes it. Its writes must then be visible at once, and it is saved as `NAME.incomplete`
     /// if the program ends without syncing it.
     pub is_hdf5: bool,
+    /// Although the open may create the file, it may be a restart's, which would take a new one for a cold start.
+    pub may_restart: bool,
 }
 
 /// What an attempt knows when it starts a draft.
@@ -274,8 +294,14 @@ impl DraftStart<'_> {
             self.job.is_some() || self.held.is_some_and(|held| held.attempt == checkpoint.attempt)
         };
         let base = real.checkpoints.iter().rfind(is_base).or(self.held);
+        // A job that has a draft of the file has been admitted already.
+        if let Some(base) = base.filter(|_| current.is_none()) {
+            self.check_no_other_job(base)?;
+        }
+        let is_deleted = self.job.is_some() && base.is_some_and(|base| base.deleter().is_some());
         let is_synced = current.and(shared.draft.as_ref()).is_some_and(|it| it.is_synced);
-        let inherited = shared.checkpoints.last().filter(|_| is_synced).or(base);
+        let visible = base.filter(|_| !is_deleted);
+        let inherited = shared.checkpoints.last().filter(|_| is_synced).or(visible);
         // A file that the job has only created is empty to its readers. They inherit that, so they
         // have nothing to commit if the creation fails.
         let is_created = current.is_some() && shared.is_unsynced_creation();
@@ -291,17 +317,34 @@ impl DraftStart<'_> {
         let damaged = real.damaged.last().map(|(number, _)| *number);
         let number = base.map(|base| base.number).or(damaged).unwrap_or_default();
         let of_job = current.and(shared.draft.as_ref()).and_then(|record| record.lineage);
+        let attempt = base.map(|base| base.attempt);
+        let writer = self.job.filter(|job| job.writes);
         let record = DraftRecord {
-            base: DraftBase { number, attempt: base.map(|base| base.attempt), closes: 0 },
+            base: DraftBase { number, attempt, closes: 0, is_deleted },
+            save: writer.map(|job| DraftSave::begin(inherited, job.id)).unwrap_or_default(),
             committed: inherited.map_or(Checkpoint(0), |_| FIRST_REVISION),
             is_synced: false,
             is_abandoned: false,
             lineage: of_job.or(self.job.map(|job| Lineage::on_top_of(base, job))),
             members: vec![member],
         };
-        let id = self.job.filter(|job| job.writes).map_or(owner, |job| job.id);
+        let id = writer.map_or(owner, |job| job.id);
         let checkpoints = vec![first.as_revision(FIRST_REVISION)];
         Ok((id, File { checkpoints, draft: Some(record), ..File::default() }))
+    }
+
+    /// Fails if another job, which has not ended well, has left its save half done in `base` or has deleted it.
+    fn check_no_other_job(&self, base: &KeptCheckpoint) -> Result<(), SheafError> {
+        let Some(own) = self.job else { return Ok(()) };
+        let is_another = |job: Option<RunId>| job.is_some_and(|job| job != own.id);
+        let only_saves = self.flags.create && !self.flags.may_restart;
+        if is_another(base.deleter()) && !only_saves {
+            return Err(base.refusal_as_deleted(self.real));
+        }
+        if is_another(base.awaited_job()) {
+            return Err(base.refusal_as_provisional(self.real));
+        }
+        Ok(())
     }
 
     /// Only HDF5's first open of the job's `current` draft may withhold its writes.
@@ -349,6 +392,8 @@ impl KeptCheckpoint {
             arrays: Default::default(),
             replaces: 0,
             lineage: None,
+            save: None,
+            mark: None,
         }
     }
 
@@ -367,7 +412,7 @@ impl KeptCheckpoint {
     }
 
     fn as_revision(&self, number: Checkpoint) -> Self {
-        Self { number, replaces: 0, lineage: None, ..self.clone() }
+        Self { number, replaces: 0, lineage: None, save: None, mark: None, ..self.clone() }
     }
 }
 
@@ -380,7 +425,7 @@ impl File {
             draft,
             overlay: member.overlay,
             stage: member.stage,
-            is_committed: checkpoint.number <= record.committed,
+            is_committed: !record.must_commit(checkpoint.number),
             is_abandoned: record.is_abandoned,
             lineage: record.lineage,
             checkpoint,
@@ -481,18 +526,35 @@ impl File {
         }
     }
 
-    /// Notes that a `revision` of this draft has been committed as `base`, unless as much is known.
-    pub fn note_commit(&mut self, base: DraftBase, revision: Checkpoint) {
-        if let Some(record) = self.draft.as_mut().filter(|record| record.committed < revision) {
+    /// Counts the close of the member `owner`, whose `edits` are all in the draft. Without any, that close
+    /// stands by itself.
+    pub fn note_close(&mut self, owner: RunId, edits: Option<&Edits>) {
+        let size = self.checkpoints.last().map_or(0, |newest| newest.size);
+        let is_member = self.members().any(|member| member == owner);
+        if let Some(record) = self.draft.as_mut().filter(|_| is_member) {
+            record.save.count(owner, edits, size, record.base);
+        }
+    }
+
+    /// Notes that a `revision` of this draft has been committed as `base`, with this `save`, unless as much
+    /// is known.
+    pub fn note_commit(&mut self, base: DraftBase, revision: Checkpoint, save: Option<&Save>) {
+        let is_news = |record: &&mut DraftRecord| {
+            (record.committed, record.base.number) < (revision, base.number)
+        };
+        if let Some(record) = self.draft.as_mut().filter(is_news) {
             record.base = base;
             record.committed = revision;
+            record.save.is_uncommitted &= record.save.to_commit().as_deref() != save;
         }
     }
 
     /// Whether this is a draft of a file that has no checkpoint. Removing a file outdates any other
     /// draft, but such a one must be ended, or the job's next open would join it.
     pub fn is_draft_of_new_file(&self) -> bool {
-        self.draft.as_ref().is_some_and(|record| record.base == DraftBase::default())
+        self.draft
+            .as_ref()
+            .is_some_and(|record| record.base == DraftBase::default() || record.base.is_deleted)
     }
 
     /// Whether this is a draft of a new file that began empty, and has not been synced.
@@ -507,6 +569,7 @@ impl File {
     pub fn leave(&mut self, owner: RunId, discards: bool) {
         let was_member = self.members().any(|member| member == owner);
         self.draft.iter_mut().for_each(|it| it.members.retain(|member| member.owner != owner));
+        self.draft.iter_mut().for_each(|it| it.save.counted.retain(|member| *member != owner));
         if (was_member && discards) || self.members().next().is_none() {
             *self = Self::default();
         }
@@ -557,7 +620,7 @@ mod tests {
     fn an_open_joins_its_jobs_draft_only_while_that_can_be_committed() {
         let mut draft = shared();
         assert_eq!(open(3, JOB, &real(5), &draft).1.members().count(), 3);
-        draft.note_commit(DraftBase::after(&checkpoint(6, &[])), Checkpoint(2));
+        draft.note_commit(DraftBase::after(&checkpoint(6, &[])), Checkpoint(2), None);
         assert_eq!(open(3, JOB, &real(6), &draft).1.members().count(), 3);
     }
 
@@ -633,8 +696,8 @@ mod tests {
     #[test]
     fn a_late_note_of_a_commit_does_not_undo_a_newer_one() {
         let mut draft = shared();
-        draft.note_commit(DraftBase::after(&checkpoint(7, &[])), Checkpoint(3));
-        draft.note_commit(DraftBase::after(&checkpoint(6, &[])), Checkpoint(2));
+        draft.note_commit(DraftBase::after(&checkpoint(7, &[])), Checkpoint(3), None);
+        draft.note_commit(DraftBase::after(&checkpoint(6, &[])), Checkpoint(2), None);
         assert!(draft.is_current_draft(&real(7)));
     }
 
@@ -645,7 +708,7 @@ mod tests {
         };
         let mut draft = shared();
         assert_eq!(check(&draft, File::default()), Ok(()), "nothing was written");
-        draft.note_commit(DraftBase::after(&checkpoint(6, &[])), Checkpoint(2));
+        draft.note_commit(DraftBase::after(&checkpoint(6, &[])), Checkpoint(2), None);
         assert_eq!(check(&draft, real(6)), Ok(()));
         let mut saved_again = real(6);
         saved_again.checkpoints[0].attempt = attempt(9);

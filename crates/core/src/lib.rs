@@ -34,6 +34,7 @@ pub mod numbers;
 pub mod open_file;
 pub mod placement;
 pub mod plan;
+pub mod provisional;
 pub mod quorum;
 mod range;
 pub mod reclaim;

@@ -17,6 +17,7 @@ use crate::codec::{at_most, checked};
 use crate::draft::{DraftRecord, Lineage};
 use crate::folder::{FilePolicy, Format};
 use crate::image::Root;
+use crate::provisional::{Mark, Save};
 use crate::{
     AttemptId, Call, Checkpoint, Epoch, FileName, Outcome, Report, RunId, ServerId, SheafError,
     Status,
@@ -216,6 +217,10 @@ pub struct KeptCheckpoint {
     pub replaces: u64,
     /// Absent unless a job's draft has committed it.
     pub lineage: Option<Lineage>,
+    /// How far that job had got with its save. Absent unless the close was one of MPI-IO's.
+    pub save: Option<Box<Save>>,
+    /// In a folder it lies beside the description, and is read only where it counts.
+    pub mark: Option<Mark>,
 }
 
 /// A list of arrays in a checkpoint's record, where earlier versions kept it. It is empty if the list is at
@@ -433,7 +438,8 @@ impl File {
                 new.number
             )));
         }
-        self.checkpoints.pop_if(|base| base.number >= new.first_number() && new.replaces > 0);
+        self.checkpoints.retain(|old| old.number < new.first_number() || new.replaces == 0);
+        let keep = keep.saturating_add(new.is_provisional().into());
         self.checkpoints.push(new);
         let newest =
             self.checkpoints.split_off(self.checkpoints.len().saturating_sub(keep as usize));

@@ -85,6 +85,8 @@ pub fn checkpoint(number: u64, data: &[ObjectId]) -> KeptCheckpoint {
         arrays,
         replaces: 0,
         lineage: None,
+        save: None,
+        mark: None,
     }
 }
 

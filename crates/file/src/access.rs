@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use sheaf::RankMemory;
 use sheaf::drafts::{ByteRange, MemorySpan};
+use sheaf_core::provisional::Written;
 
 /// The runs of one access. Those of a write do not overlap each other.
 pub trait AccessRuns: Sync {
@@ -76,6 +77,13 @@ pub trait Access: AccessRuns {
     fn range(&self) -> Range<u64> {
         let last = self.length().checked_sub(1);
         last.map_or(0..0, |last| self.offset_at(0)..self.offset_at(last) + 1)
+    }
+
+    /// Adds its bytes of the file to those that have been `written`.
+    fn add_to(&self, written: &mut Written) {
+        self.walk(0..self.length(), &mut |runs| {
+            runs.starts().for_each(|start| written.add(ByteRange::at(start as u64, runs.length)));
+        });
     }
 
     /// The first of the `positions` whose file offset is at least `offset`, or else

@@ -15,6 +15,7 @@ use sheaf::drafts::{Draft, DraftTicket, FIRST_REVISION, FileName, MAX_DEPTH, Ope
 use sheaf::{Piece, RankMemory, SheafError, Status};
 use sheaf_core::draft::{Stage, Writers};
 use sheaf_core::open_file::Edit;
+use sheaf_core::provisional::Edits;
 
 use crate::access::{Access, AccessRuns};
 use crate::buffer::WriteBuffer;
@@ -25,7 +26,7 @@ use crate::pending::{self, Pending, TakenWrites};
 use crate::read_ahead::{self, ReadAhead};
 use crate::session::session;
 use crate::stored::{PublishGoal, StoredBytes};
-use crate::{Result, overlay};
+use crate::{Result, deleting, endings, overlay};
 use sheaf_core::comm::Comm;
 
 /// A collective call in which some rank moves this much is a save or a load, by the aggregators.
@@ -49,6 +50,8 @@ pub struct OpenOptions {
     pub job: u64,
     /// Whether all those processes take part.
     pub is_whole_job: bool,
+    /// Whether each close stands by itself, so that none is provisional.
+    pub is_update: bool,
 }
 
 pub struct OpenDraft {
@@ -93,7 +96,7 @@ impl OpenDraft {
         let read = options.writes.then(|| last_read::of_any(comm, name)).flatten();
         let mut owned = None;
         let ticket = comm.lead_with_bytes(|| {
-            let job = Session::job_draft(options.job, name, options.writes);
+            let job = deleting::draft_of(options.job, name, options.writes);
             let store = session.store();
             let (draft, ticket) =
                 session.wait(store.draft_after_reading(read, Some(job), name, options.flags))?;
@@ -567,17 +570,20 @@ impl OpenDraft {
 
     /// Commits the draft, and ends the open. All its ranks have just [stored](Self::store_all) their
     /// writes, which had `declared` bytes.
-    pub fn commit_and_end(&mut self, comm: Comm, declared: u64) -> Result<()> {
-        let committed = self.take_owned().map_or(Ok(()), |draft| self.commit(draft, declared));
+    pub fn commit_and_end(&mut self, comm: Comm, declared: u64, edits: &Edits) -> Result<()> {
+        let edits = edits.of_all(comm);
+        let committed =
+            self.take_owned().map_or(Ok(()), |draft| self.commit_close(draft, declared, &edits));
         comm.agree(committed).inspect_err(|_| self.share_failure(comm))
     }
 
     /// As [`Self::commit_and_end`], for the ranks of `comm`, but the open goes on. A member leaves
     /// the draft when it commits, so a second member is made for that.
-    pub fn commit_and_stay(&mut self, comm: Comm, declared: u64) -> Result<()> {
+    pub fn commit_and_stay(&mut self, comm: Comm, declared: u64, edits: &Edits) -> Result<()> {
+        let edits = edits.of_all(comm);
         let committed = comm.lead(|| {
             let (second, _) = self.join_again(false)?;
-            self.commit(second, declared)
+            self.commit_close(second, declared, &edits)
         });
         committed.inspect_err(|_| self.share_failure(comm))
     }
@@ -595,7 +601,7 @@ impl OpenDraft {
             .and_then(|()| check())
             .and_then(|()| heir.make_uncommitted());
         match inherited {
-            Ok(()) => self.commit(draft, heir.known_size()),
+            Ok(()) => self.commit(draft, heir.known_size(), None).map(drop),
             Err(error) => {
                 self.leave(draft, true);
                 Err(error)
@@ -711,9 +717,17 @@ impl OpenDraft {
         self.owned.take()
     }
 
-    fn commit(&self, mut draft: Draft, declared: u64) -> Result<()> {
+    fn commit_close(&self, draft: Draft, declared: u64, edits: &Edits) -> Result<()> {
+        let closes =
+            self.commit(draft, declared, Some(edits).filter(|_| !self.options.is_update))?;
+        endings::note_commit(&self.name, self.job_draft().id, closes);
+        Ok(())
+    }
+
+    /// Gives how many closes in a row have been provisional.
+    fn commit(&self, mut draft: Draft, declared: u64, edits: Option<&Edits>) -> Result<u64> {
         LAST_COMMITTER.set(draft.owner());
-        let outcome = self.stored.session.wait(draft.commit_and_leave(declared));
+        let outcome = self.stored.session.wait(draft.close(declared, edits));
         self.after_leaving(draft);
         outcome
     }

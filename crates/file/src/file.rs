@@ -16,15 +16,15 @@ use sheaf::drafts::{FileName, RunId, decode, encode};
 use sheaf_core::draft::Stage;
 use sheaf_core::open_file::{Changes, HandleId};
 
-use crate::Result;
 use crate::draft::OpenOptions;
 use crate::early_reader::EarlyReader;
 use crate::holdings::Peers;
 use crate::other_opens::{
     OtherOpens, hdf5_opens, list_for_writing, name_being_written, opens_for_writing,
 };
-use crate::session::{delete_stored, session};
+use crate::session::session;
 use crate::state::{Closing, FileState, SharedState, lock_together};
+use crate::{Result, deleting};
 use sheaf_core::comm::Comm;
 
 /// The process's read-only handles. Each has a flag, which is set once HDF5 writes that file beside it.
@@ -185,7 +185,7 @@ impl OpenFile {
             HANDED_OVER.set(Some(left));
         }
         if how == Closing::Discard {
-            self.comm.lead(|| match delete_stored(&self.name, self.job) {
+            self.comm.lead(|| match deleting::remove(&self.name, self.job) {
                 Err(never_committed) if never_committed.status == Status::NotCommitted => Ok(()),
                 result => result,
             })?;
@@ -207,6 +207,8 @@ impl OpenFile {
             let Some(other) = opens.pop() else { return };
             if changes.has_uncommitted {
                 let stored = other.lock().store_for_another();
+                let edits = std::mem::take(&mut other.lock().edits);
+                self.lock().edits.merge(&edits);
                 self.lock().note_loss(stored).ok();
             }
         }

@@ -3,10 +3,12 @@
 use sheaf::Status;
 use sheaf::drafts::FileName;
 use sheaf_core::comm::Comm;
-use sheaf_core::timeouts;
+use sheaf_core::provisional::Mark;
+use sheaf_core::{AttemptId, timeouts};
 
 use crate::Result;
 use crate::draft::OpenDraft;
+use crate::endings::{self, Undecided};
 use crate::session::session;
 
 /// How often an open tries to save the file while the job's other opens do so too. A try also fails
@@ -17,18 +19,50 @@ pub fn name_for(file: &FileName) -> Result<FileName> {
     FileName::new(&format!("{file}.incomplete"))
 }
 
-/// The name of the unfinished version of `file`, if the store can tell that there is one.
-pub fn find_incomplete(file: &FileName) -> Option<FileName> {
-    let name = name_for(file).ok()?;
-    let session = session().ok()?;
-    let record = session.wait(session.store().file(&name)).ok()?;
-    (!record.checkpoints.is_empty()).then_some(name)
+/// The unfinished version of a file.
+pub struct Incomplete {
+    /// Its name in the store.
+    pub name: FileName,
+    /// Whether its job has ended well, and the real file has not changed since. The program then takes it for saved.
+    pub is_newer: bool,
+}
+
+fn newest_attempt(file: &FileName) -> Result<Option<AttemptId>> {
+    let session = session()?;
+    Ok(session.wait(session.store().marked_newest(file))?.map(|kept| kept.attempt))
+}
+
+/// The unfinished version of `file`, if there is one.
+///
+/// # Errors
+/// If the store does not answer.
+pub fn find_incomplete(file: &FileName) -> Result<Option<Incomplete>> {
+    let session = session()?;
+    let Ok(name) = name_for(file) else { return Ok(None) };
+    let kept = match session.wait(session.store().marked_newest(&name)) {
+        // No job can have saved under such a name.
+        Err(error) if error.status == Status::Invalid => None,
+        found => found?,
+    };
+    let Some(kept) = kept else { return Ok(None) };
+    let is_newer = match kept.mark {
+        Some(Mark::NewerThan(real)) => real == newest_attempt(file)?,
+        _ => false,
+    };
+    Ok(Some(Incomplete { name, is_newer }))
 }
 
 /// Collective. Commits what `source` has just synced under the other name, and gives that.
 pub fn save(comm: Comm, source: &OpenDraft) -> Result<FileName> {
     let name = comm.agree(name_for(&source.name))?;
-    comm.lead(|| save_among_rivals(source, &name)).map(|()| name)
+    comm.lead(|| -> Result<()> {
+        save_among_rivals(source, &name)?;
+        // If the real file's newest is damaged, reading it fails anyway.
+        let real = newest_attempt(&source.name).unwrap_or_default();
+        endings::remember(&name, Undecided::Unfinished(real));
+        Ok(())
+    })?;
+    Ok(name)
 }
 
 fn save_among_rivals(source: &OpenDraft, name: &FileName) -> Result<()> {

@@ -90,6 +90,7 @@ impl Regret {
                 flags: OpenFlags::default(),
                 job: self.job,
                 is_whole_job: false,
+                is_update: false,
             };
             let mut snapshot = OpenDraft::open(Comm::ALONE, name, options)?;
             let saved = snapshot.commit_as(&aside, check_is_newest);

@@ -11,6 +11,7 @@ use sheaf::drafts::{FileName, RunId};
 use sheaf::{RankMemory, SheafError, Status};
 use sheaf_core::draft::Stage;
 use sheaf_core::open_file::{CloseVote, Edit, HandleId, Handles};
+use sheaf_core::provisional::Edits;
 
 use crate::access::Access;
 use crate::budget::{self, BudgetUser};
@@ -90,6 +91,8 @@ pub struct FileState {
     pub(crate) early_reader: Weak<EarlyReader>,
     /// How many bytes this process has written since it last committed.
     declared: u64,
+    /// Which bytes those are.
+    pub(crate) edits: Edits,
     /// Whether this process has changed the draft since it last synced or [stored](Self::store_alone).
     is_unsynced: bool,
     /// For what it had changed when it last stored.
@@ -130,6 +133,7 @@ impl FileState {
                 is_following: IsFollowing::default(),
                 early_reader: Weak::new(),
                 declared: 0,
+                edits: Edits::default(),
                 is_unsynced,
                 awaits_sync: AwaitsSync::default(),
                 earlier,
@@ -402,6 +406,9 @@ impl FileState {
         }
         self.note_change(handle);
         compared?;
+        if !only_grows {
+            self.edits.resize(size);
+        }
         self.move_writes(|draft| draft.resize(comm, size, only_grows))?;
         self.note_untold(comm);
         if must_show { self.move_writes(|draft| draft.sync(comm)) } else { Ok(()) }
@@ -429,6 +436,7 @@ impl FileState {
         if Edit::Write(access.length()).is_change(None) {
             self.note_change(handle);
             self.declared += access.length();
+            access.add_to(&mut self.edits.written);
         }
         self.move_writes(|draft| draft.write(comm, &access, memory))?;
         self.note_untold(comm);
@@ -459,8 +467,9 @@ impl FileState {
         if !keeps_open {
             outcome = self.end_open(handle, comm, how, outcome.map(|()| commits));
         } else if commits {
-            outcome =
-                outcome.and_then(|()| self.draft.commit_and_stay(comm, comm.sum(self.declared)));
+            outcome = outcome.and_then(|()| {
+                self.draft.commit_and_stay(comm, comm.sum(self.declared), &self.edits)
+            });
             // Another handle may stay open for long, and meanwhile others would commit half of this
             // one's writes. When the program is ending, the next close ends the open at once.
             if outcome.is_err() && how != Closing::IfSynced {
@@ -470,6 +479,7 @@ impl FileState {
         if commits && outcome.is_ok() {
             self.handles.note_commit(handle);
             self.declared = 0;
+            self.edits = Edits::default();
             self.note_synced();
         }
         self.handles.remove(handle);
@@ -557,7 +567,7 @@ impl FileState {
         // This also makes rank zero wait for those ranks. The draft would end without a member.
         let declared = comm.sum(self.declared);
         let outcome = match commits {
-            Ok(true) => self.draft.commit_and_end(comm, declared),
+            Ok(true) => self.draft.commit_and_end(comm, declared, &self.edits),
             unfinished => {
                 // A draft that has only some of this open's writes must not be committed by others.
                 self.draft.end(comm, unfinished.is_err());

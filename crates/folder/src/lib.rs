@@ -48,6 +48,7 @@ mod image;
 mod image_move;
 mod inherited;
 mod job_files;
+mod marks;
 mod messages;
 mod misplaced;
 mod naming;

@@ -49,6 +49,10 @@ pub struct Request {
     pub is_written_by_mpi: bool,
     /// Whether a library may add a handle later, which must find the same version.
     pub is_opened_again: bool,
+    /// Whether each close stands by itself, so that none is provisional.
+    pub is_update: bool,
+    /// Whether the program may be about to read its last save. Only the leader's counts.
+    pub may_restart: bool,
     /// Only the leader's counts.
     pub clobber: Clobber,
 }

@@ -9,6 +9,7 @@ use std::{fs, io, thread};
 
 use rustix::fs::OFlags;
 use sheaf_core::comm::Comm;
+use sheaf_core::provisional::Edits;
 use sheaf_core::timeouts;
 
 use crate::copy::{Copy, copy_share};
@@ -18,6 +19,7 @@ use crate::error::{
     Error, ErrorKind, Result, if_present, insist, look, may_pass, outlast_faults, undone,
 };
 use crate::place::{Note, Place};
+use crate::provisional::{self, Progress};
 use crate::record::{Access, Draft, Locked, Member, PreviousCopy, Reason, Record, Stage, Wait};
 use crate::regret::Regret;
 use crate::rivals::{self, Overtaken, Own, conflict};
@@ -70,6 +72,8 @@ pub struct Ended {
     pub has_written_in_place: bool,
     /// On every rank, if the close was [doubted](crate::Handle::doubt_close) and has saved the file.
     pub regret: Option<Regret>,
+    /// What the handle's ranks are to remember of the save.
+    pub(crate) progress: Option<Progress>,
     /// What the user must be told.
     pub notices: Vec<String>,
 }
@@ -91,6 +95,7 @@ pub fn leave(
     member: Member,
     ending: Ending,
     changes: Changes,
+    edits: Option<&Edits>,
 ) -> Result<Ended> {
     let mut ended = Ended::default();
     let mut leave = || {
@@ -111,6 +116,7 @@ pub fn leave(
         };
         let before = draft.clone();
         draft.remove(member);
+        edits.inspect(|edits| draft.note_edits(member, edits));
         if draft.stage == Stage::InPlace && changes != Changes::None {
             // The handle may have made all its changes before another committed them.
             let has_changed = || place.version().is_ok_and(|found| found != draft.base);
@@ -130,6 +136,7 @@ pub fn leave(
         ended.notices.extend(rights::notice_of_lost_group(place, &before, draft));
         let has_committed = matches!(outcome, Ok(true));
         ended.inode = draft.inode;
+        ended.progress = draft.progress.take();
         let has_replaced = has_committed || before.copy != draft.copy;
         ended.has_kept_replaced = has_replaced && place.replaced(id).is_file();
         follow_idle_writers(place, job, &before, draft);
@@ -268,6 +275,7 @@ pub fn leave_to_idle_handles(draft: &mut Draft) {
     draft.has_orphaned_changes = false;
     draft.is_unprotected = false;
     draft.finished_groups.clear();
+    draft.edits = Edits::default();
 }
 
 /// Follows a close that could not change the record of the draft `id`.
@@ -376,7 +384,11 @@ fn settle_beside_copy(
     Ok(())
 }
 
-pub fn retire_copy(place: &Place, job: u64, draft: &mut Draft) -> io::Result<()> {
+pub fn retire_copy(place: &Place, job: u64, draft: &mut Draft) -> Result<()> {
+    let saved = place.version()?.filter(|_| draft.edits != Edits::default());
+    let counted = saved
+        .map(|new| provisional::count(place, job, draft, &place.previous(job), new))
+        .transpose()?;
     let original = match draft.copy {
         Some(PreviousCopy::Original(version)) => Some(version),
         _ => None,
@@ -386,7 +398,7 @@ pub fn retire_copy(place: &Place, job: u64, draft: &mut Draft) -> io::Result<()>
         false => previous::move_on(place, job, draft.id, original)?,
     }
     draft.copy = None;
-    Ok(())
+    counted.map_or(Ok(()), |counted| counted.conclude(place, job, draft))
 }
 
 fn check_lacks_no_write(place: &Place, draft: &Draft) -> Result<()> {
@@ -418,6 +430,12 @@ fn commit(place: &Place, draft: &mut Draft, is_last: bool, own: &Own) -> Result<
         false if has_failed_in_place => Some(PreviousCopy::Inherited),
         false => Some(keep_original(place, draft, own.job)?),
     };
+    // A job that has lost already must not stop others.
+    let counts = is_last && place.version()?.is_none_or(|found| Some(found) == draft.base);
+    let old = if has_failed_in_place { place.previous(own.job) } else { place.file() };
+    let counted = counts
+        .then(|| provisional::count(place, own.job, draft, &old, committed.version))
+        .transpose()?;
     let previous = place.note(draft.id, Note::Previous);
     let kept =
         insist(|| previous.remove().and_then(|()| if_present(place.file().link_to(&previous))));
@@ -442,6 +460,9 @@ fn commit(place: &Place, draft: &mut Draft, is_last: bool, own: &Own) -> Result<
     } else if copy.is_some() && !has_failed_in_place {
         previous::remove(place, own.job).ok();
     }
+    if let (Some(counted), true) = (&counted, draft.stage.awaits_rename()) {
+        counted.take_back(place, own.job);
+    }
     published?.clear(place, draft.inode, own);
     draft.base = Some(committed.version);
     if draft.handles > 0 {
@@ -450,7 +471,7 @@ fn commit(place: &Place, draft: &mut Draft, is_last: bool, own: &Own) -> Result<
     if has_failed_in_place && copy.is_none() {
         outlast_faults(|| Ok(previous::retire(place, own.job, draft.id, None)?))?;
     }
-    Ok(())
+    counted.map_or(Ok(()), |counted| counted.conclude(place, own.job, draft))
 }
 
 /// Makes the file that `draft` is about to replace the `job`'s copy. That takes only a link.

@@ -42,6 +42,11 @@ pub struct Version {
 }
 
 impl Version {
+    /// Whether it is `other`, or a copy that has been given its time.
+    pub fn may_be_copy_of(self, other: Self) -> bool {
+        (self.size, self.modified) == (other.size, other.modified)
+    }
+
     /// The same in every process.
     pub fn digest(self) -> u64 {
         xxh3_64(&encode(&self))

@@ -10,7 +10,7 @@ use sheaf_core::timeouts;
 use crate::entry::Status;
 use crate::place::Place;
 use crate::replaced::{self, Pointer};
-use crate::{earlier, guard, offspring, writers};
+use crate::{earlier, endings, guard, offspring, writers};
 
 /// Removes the old versions that this process can find on the disk of the file that it is `writing`, and
 /// says whether the write is worth another try. A process that `is_rank` also takes other jobs' versions.
@@ -30,6 +30,7 @@ pub fn free_room_for_write(writing: BorrowedFd, is_rank: bool) -> bool {
         has_freed |= shares_disk(&place, writing) && replaced::remove_one(&place, draft) > 0;
     }
     let mut places = writers::one_in_each_dir();
+    places.extend(endings::deleted());
     if is_rank {
         // The versions may be those of closes in which this rank had no part.
         let written = std::fs::read_link(format!("/proc/self/fd/{}", writing.as_raw_fd()));

@@ -11,6 +11,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::OnceLock;
 
 use sheaf_core::comm::Comm;
+use sheaf_core::provisional::Edits;
 use sheaf_fs::{is_coherent, is_full};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -167,20 +168,36 @@ impl Guard {
     }
 
     /// Follows MPI's close, on the leader.
-    pub fn end(self, place: &Place, ending: Ending, changes: Changes) -> Result<Ended> {
-        let has_retired = self.leave(place, ending, changes).map_err(|error| {
-            let advice = match place.previous(self.owner).is_file() {
-                true => format!(", or else: {}", previous::advice(place, self.owner)),
-                false => String::new(),
-            };
-            error.explained(|why| format!("cannot finish {place}: {why}. Save it again{advice}"))
-        })?;
+    pub fn end(
+        self,
+        place: &Place,
+        ending: Ending,
+        changes: Changes,
+        edits: Option<&Edits>,
+    ) -> Result<Ended> {
+        let mut ended = Ended::default();
+        let has_retired =
+            self.leave(place, ending, changes, edits, &mut ended).map_err(|error| {
+                let advice = match place.previous(self.owner).is_file() {
+                    true => format!(", or else: {}", previous::advice(place, self.owner)),
+                    false => String::new(),
+                };
+                error
+                    .explained(|why| format!("cannot finish {place}: {why}. Save it again{advice}"))
+            })?;
         let has_kept_replaced = has_retired && place.replaced(self.ledger).is_file();
-        Ok(Ended { has_kept_replaced, ..Ended::default() })
+        Ok(Ended { has_kept_replaced, ..ended })
     }
 
     /// Says whether it has retired the copy.
-    fn leave(self, place: &Place, ending: Ending, changes: Changes) -> Result<bool> {
+    fn leave(
+        self,
+        place: &Place,
+        ending: Ending,
+        changes: Changes,
+        edits: Option<&Edits>,
+        ended: &mut Ended,
+    ) -> Result<bool> {
         let mut locked = match Locked::take_past_caches(place, self.ledger) {
             Err(_) if matches!(previous::exists(place, self.owner), Ok(false)) => return Ok(false),
             Err(error) if is_full(&error) => None,
@@ -197,12 +214,14 @@ impl Guard {
         }
         let before = entry.clone();
         entry.remove(self.member);
+        edits.inspect(|edits| entry.note_edits(self.member, edits));
         if ending == Ending::Commit && before.changers.contains(&self.member.number) {
             closing::finish_part(entry, self.member.group);
         }
         entry.is_spoiled |= matches!(changes, Changes::Flawed(..)) && entry.stage == Stage::InPlace;
         let is_whole = closing::ends_save(entry, self.member, ending, changes) && !entry.is_spoiled;
         let retired = if is_whole { self.retire(place, entry, ending) } else { Ok(false) };
+        ended.progress = entry.progress.take();
         closing::follow_idle_writers(place, self.owner, &before, entry);
         match &mut locked {
             Some(locked) => _ = self.save(place, locked)?.then(|| place.remove_flaws(self.ledger)),

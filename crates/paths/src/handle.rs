@@ -9,18 +9,21 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{io, thread};
 
 use rustix::fs::OFlags;
+use sheaf_core::codec::{decode, encode};
 use sheaf_core::comm::Comm;
 use sheaf_core::open_file::Edit;
+use sheaf_core::provisional::Edits;
 use sheaf_core::timeouts;
 use sheaf_fs::CheckedFile;
 
-use crate::beginning::Request;
+use crate::beginning::{Clobber, Request};
 use crate::closing::{self, Changes, Ended, Ending};
 use crate::copy::{Copy, Work, copy_share, mark_if_possible};
 use crate::debts::{Debts, Span};
 use crate::departures::Departure;
 use crate::descriptors::{self, Held};
-use crate::entry::Status;
+use crate::endings::{self, Undecided};
+use crate::entry::{Status, Version};
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::guard::Guard;
 use crate::place::{Note, Place, random};
@@ -30,7 +33,7 @@ use crate::regret::Regret;
 use crate::rivals::{self, Own, conflict};
 use crate::undo::Undo;
 use crate::writers::Writer;
-use crate::{previous, replaced, survey};
+use crate::{kept, previous, provisional, replaced, survey};
 
 /// How many handles this process has ended. Any of those may have committed or spoiled a draft that others share.
 static ENDS: AtomicU64 = AtomicU64::new(0);
@@ -96,6 +99,11 @@ pub struct Handle {
     agreed_stage: Stage,
     announced: Announced,
     has_changed: bool,
+    /// What this rank has done to the draft. The caller adds the bytes of each write.
+    pub edits: Edits,
+    is_update: bool,
+    /// Whether the close is to fail because the program has left its save unfinished.
+    pub is_unfinished: bool,
     is_unsynced: bool,
     /// Whether MPI is in a call that changes the draft.
     is_changing: bool,
@@ -173,6 +181,12 @@ impl Handle {
             agreed_stage: stage,
             announced: Announced::No,
             has_changed: false,
+            edits: Edits {
+                cut: (request.clobber != Clobber::Nothing).then_some(0),
+                ..Edits::default()
+            },
+            is_update: request.is_update,
+            is_unfinished: false,
             is_unsynced: false,
             is_changing: false,
             has_written_together: false,
@@ -202,7 +216,13 @@ impl Handle {
         number: u64,
         note: Option<Arc<ReaderNote>>,
     ) -> Self {
-        let member = Member { number, group: 0, writes: false, is_whole_job: request.is_whole_job };
+        let member = Member {
+            number,
+            group: 0,
+            writes: false,
+            is_whole_job: request.is_whole_job,
+            is_update: false,
+        };
         let handle = Self::new(place, request, number, member, Stage::Removed, Found::default());
         Self { has_draft: false, _reader_note: note, ..handle }
     }
@@ -238,6 +258,7 @@ impl Handle {
 
     /// Follows an open that has made the file.
     pub(crate) fn note_creation(&mut self) {
+        self.edits.resize(0);
         self.note_change();
     }
 
@@ -304,7 +325,14 @@ impl Handle {
         match edit {
             // Some libraries set the size that the file has, at every close.
             Edit::Resize(_) if is_change == 0 => Ok(()),
-            Edit::Resize(_) if !will_be_refused => self.prepare(comm, Access::Resize(size)),
+            Edit::Resize(_) if !will_be_refused => {
+                self.edits.resize(size);
+                if size == 0 && ranks.rank == 0 {
+                    // A new save begins, which needs the room of the one before the last.
+                    kept::remove(&self.place, self.job, Note::Older).ok();
+                }
+                self.prepare(comm, Access::Resize(size))
+            }
             // To allocate space, MPI writes back what it reads.
             _ => self.prepare(comm, Access::Write),
         }
@@ -810,9 +838,11 @@ impl Handle {
         }
         let [has_changed, is_unsynced] = comm.any_each([self.has_changed, self.is_unsynced]);
         let loss = comm.agree(self.loss().map_or(Ok(()), |kind| Err(kind.because(""))));
+        let counts = has_changed && ending != Ending::Abort;
         let undo = self.undo.take().filter(|_| ending == Ending::Abort);
         // Once the bytes are back, nothing is left to abort.
         let ending = if undo.is_some() { Ending::Commit } else { ending };
+        let edits = counts.then(|| self.edits.of_all(comm));
         let undone = undo.map_or(Ok(()), |undo| undo.apply(&self.place));
         let changes = if let Err(Error { kind, .. }) = undone {
             Changes::Flawed(kind, "it was emptied in place, and its bytes could not be put back")
@@ -832,21 +862,34 @@ impl Handle {
             group: self.group,
             writes: self.writes,
             is_whole_job: self.is_whole_job,
+            is_update: self.is_update,
         };
+        let edits = edits.as_ref().filter(|_| changes == Changes::Synced);
         let leave = || match self.guard {
-            Some(guard) => guard.end(&self.place, ending, changes),
-            None => closing::leave(&self.place, self.job, self.draft, member, ending, changes),
+            Some(guard) => guard.end(&self.place, ending, changes, edits),
+            None => {
+                closing::leave(&self.place, self.job, self.draft, member, ending, changes, edits)
+            }
         };
         let mut ended = Ended::default();
-        let left = comm.lead(|| -> Result<u64> {
+        let left = comm.lead(|| -> Result<[u64; 2]> {
             ended = leave()?;
-            Ok(ended.has_kept_replaced.into())
+            Ok([ended.has_kept_replaced.into(), ended.progress.is_some().into()])
         });
         ENDS.fetch_add(1, Ordering::Relaxed);
-        if let Ok(1) = left {
+        if let Ok([_, 1]) = left {
+            let sent = comm.lead_with_bytes(|| Ok(encode(&ended.progress))).unwrap_or_default();
+            let progress = decode::<Option<_>>(&sent).unwrap_or_default();
+            progress.into_iter().for_each(|progress| provisional::remember(&self.place, progress));
+        }
+        if let Ok([1, _]) = left {
             replaced::remember(comm, &self.place, self.draft, self.is_whole_job);
         }
         if let Err(error) = left {
+            if self.is_unfinished && comm.rank == 0 {
+                let digest = self.place.version().unwrap_or_default().map(Version::digest);
+                endings::remember(&self.place, self.job, Undecided::Unfinished(self.draft, digest));
+            }
             // The fault may have kept the leader from the record, and any rank may lead the next open.
             let spoils = changes != Changes::None;
             Departure { member, spoils, unsaved: None }.remember();

@@ -12,6 +12,7 @@
 //!   `previous` version. So is one that a close has committed while other handles can write.
 //! - A file that can have no draft is left to MPI, and its `guard` keeps such a copy.
 //! - The version that a close has `replaced` stays for a while. A rank whose descriptor it has `outdated` is refused.
+//! - A `provisional` close, a `deleted` file and an `unfinished` one leave their `endings` to the job's exit.
 //! - `rivals` decides between jobs, and deals with what dead ones have left.
 //!
 //! Rank zero of an open is its *leader*, which alone changes directories.
@@ -23,9 +24,11 @@ mod beginning;
 mod closing;
 mod copy;
 mod debts;
+mod deleted;
 mod departures;
 mod descriptors;
 mod earlier;
+mod endings;
 mod entry;
 mod error;
 mod exits;
@@ -33,6 +36,7 @@ mod flush;
 mod full_disk;
 mod guard;
 mod handle;
+mod kept;
 mod offspring;
 mod opening;
 mod outdated;
@@ -41,6 +45,7 @@ mod pattern_list;
 mod permissions;
 mod place;
 mod previous;
+mod provisional;
 mod reading;
 mod record;
 mod regret;
@@ -54,12 +59,15 @@ mod survey;
 #[cfg(test)]
 mod tests;
 mod undo;
+mod unfinished;
 mod wildcards;
 mod writers;
 
 pub use self::beginning::{Clobber, Request};
 pub use self::closing::{Ended, Ending, delete};
 pub use self::debts::Span;
+pub use self::deleted::{keep_before_delete, kept_by_another};
+pub use self::endings::{awaits_good_end, end_well};
 pub use self::error::{Error, ErrorKind, Result};
 pub use self::exits::{exit_with_success, finalize};
 pub use self::full_disk::free_room_for_write;

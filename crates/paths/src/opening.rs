@@ -17,12 +17,12 @@ use crate::error::{Error, ErrorKind, Result, insist, may_pass};
 use crate::guard::Guard;
 use crate::handle::{Found, Handle};
 use crate::place::{Note, Place, random};
-use crate::previous::check_no_other_copy;
+use crate::previous::check_other_jobs;
 use crate::reading::{ReaderNote, Witness};
 use crate::record::{Draft, Locked, Member, Record, Stage};
 use crate::rivals::{self, conflict};
 use crate::survey::Survey;
-use crate::{earlier, outdated, replaced, writers};
+use crate::{earlier, guard, outdated, provisional, replaced, writers};
 
 const OUT_OF_REACH: &str = "some ranks do not find its draft. They should all give the same path";
 
@@ -303,6 +303,7 @@ fn new_member(comm: Comm, request: Request) -> Member {
         group: comm.broadcast(*PROCESS).wrapping_add(comm.size as u64),
         writes: request.writes,
         is_whole_job: request.is_whole_job,
+        is_update: request.is_update,
     }
 }
 
@@ -336,7 +337,7 @@ fn leave_to_mpi(
         if opened.is_open && is_in_reach && !comm.any(!found.is_identified()) {
             opened.handle = Some(Handle::guarded(place, request, guard, found));
         } else {
-            comm.lead(|| guard.end(place, Ending::Commit, Changes::None).map(drop)).ok();
+            comm.lead(|| guard.end(place, Ending::Commit, Changes::None, None).map(drop)).ok();
         }
     }
     removed.map(|()| opened)
@@ -394,12 +395,16 @@ fn decide(
         Ok(())
     };
     check_for_loss()?;
-    let checked = check_no_other_copy(place, request.job);
+    let checked = check_other_jobs(place, request.job, request.may_restart);
     match checked.and_then(|()| outdated::check_no_missed_write(place, request.job)) {
         Err(error) if error.kind == ErrorKind::Io && setbacks.allows_a_fault() => {
             return Ok(Decision::TryAgain);
         }
         checked => checked?,
+    }
+    if request.writes && request.clobber == Clobber::Nothing {
+        // After an error that version goes, like any other that has been replaced.
+        provisional::spare_emptied_version(place, guard::owner(request.job)).ok();
     }
     let is_fault = |error: &io::Error| match error.kind() {
         io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => replaced::free_room(place) > 0,

@@ -5,6 +5,7 @@
 //! | `NAME.DRAFT` | the draft, which MPI has open |
 //! | `NAME.JOB.previous` | a copy of the [previous](crate::previous) version, while the file is written in place |
 //! | `NAME.JOB.earlier` | an [earlier](crate::earlier) such copy. Its notes are `.NAME/JOB.earlier` and `.late` |
+//! | `NAME.JOB.whole`, `.older` and `.deleted` | a version that is [kept](crate::kept) until the job ends well. Its note has the same suffix |
 //! | `NAME.DRAFT.replaced` | the version that a close has [replaced](crate::replaced) |
 //! | `NAME.DRAFT.written` | the same, once it has been found changed. Only the user removes it |
 //! | `.NAME/DRAFT.blank` | a symbolic link: the draft's *note*, while the draft has no bytes of its own |
@@ -19,6 +20,8 @@
 //! | `.NAME/JOB.INODE-TAG.reader` | a note that the job is [reading](crate::reading) the file itself |
 //! | `.NAME/JOB.INODE.outdated` | a note that the job may have [outdated](crate::outdated) descriptors of that inode |
 //! | `.NAME/DRAFT.previous` | the previous version, until the commit that replaces it is durable |
+//! | `.NAME/JOB.save` | how far the job has got with a [provisional](crate::provisional) save |
+//! | `.NAME/DRAFT.newer` | a note that the draft is an [unfinished](crate::unfinished) save of a job that has ended well |
 //! | `.NAME/JOB.record`, `.lock` and `.new` | the job's [record](crate::record) |
 //!
 //! `DRAFT`, `JOB` and `TAG` are random numbers. Both directories go when they are empty.
@@ -74,9 +77,14 @@ pub(crate) enum Note {
     NewRecord,
     Earlier,
     Late,
+    Whole,
+    Older,
+    Deleted,
+    Save,
+    Newer,
 }
 
-const SUFFIXES: [(Note, &str); 18] = [
+const SUFFIXES: [(Note, &str); 23] = [
     (Note::Blank, "blank"),
     (Note::Unsynced, "unsynced"),
     (Note::Synced, "synced"),
@@ -95,6 +103,11 @@ const SUFFIXES: [(Note, &str); 18] = [
     (Note::NewRecord, "new"),
     (Note::Earlier, "earlier"),
     (Note::Late, "late"),
+    (Note::Whole, "whole"),
+    (Note::Older, "older"),
+    (Note::Deleted, "deleted"),
+    (Note::Save, "save"),
+    (Note::Newer, "newer"),
 ];
 
 /// A name that a listing of the hidden directory has shown.
@@ -214,6 +227,12 @@ impl Place {
         self.old_version(job, ".earlier")
     }
 
+    /// The version that the `job` keeps under this kind of `note`.
+    pub(crate) fn kept(&self, job: u64, note: Note) -> Entry {
+        let (_, suffix) = SUFFIXES[note as usize];
+        self.old_version(job, &format!(".{suffix}"))
+    }
+
     pub(crate) fn replaced(&self, draft: u64) -> Entry {
         self.old_version(draft, REPLACED)
     }
@@ -222,10 +241,12 @@ impl Place {
         self.old_version(draft, ".written")
     }
 
-    /// The files of this directory that have a replaced version.
-    pub(crate) fn neighbours_with_replaced_versions(&self) -> io::Result<Vec<Self>> {
+    /// The files of this directory that have a version which yields its room.
+    pub(crate) fn neighbours_with_spare_versions(&self) -> io::Result<Vec<Self>> {
         let neighbour = |name: &OsString| {
-            let draft = OsStr::from_bytes(name.as_bytes().strip_suffix(REPLACED.as_bytes())?);
+            let without = |suffix: &str| name.as_bytes().strip_suffix(suffix.as_bytes());
+            let draft =
+                OsStr::from_bytes([REPLACED, ".older", ".deleted"].into_iter().find_map(without)?);
             let path = self.path.with_file_name(Path::new(draft).file_stem()?);
             Some(Self { given: path.clone(), path, link: None, ..self.clone() })
         };

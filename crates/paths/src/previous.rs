@@ -12,20 +12,29 @@ use std::io;
 use crate::entry::{Entry, Version};
 use crate::error::{ErrorKind, Result, if_present, insist, is_unusable_place, undone};
 use crate::permissions::could_have_written;
-use crate::place::{Note, Place};
+use crate::place::{Listed, Note, Place};
 use crate::rivals::conflict;
-use crate::{earlier, guard, outdated, replaced};
+use crate::{deleted, earlier, guard, outdated, provisional, replaced, unfinished};
 
-/// Fails if any job but this `job` has a copy. The file may then be torn.
+/// Fails if any job but this `job` has a copy, or has left the file provisional. It may then be torn.
 ///
 /// # Errors
 /// Also if that cannot be found out.
 pub fn check_no_other_copy(place: &Place, job: u64) -> Result<()> {
-    let notes = match insist(|| place.notes()) {
+    check_other_jobs(place, job, false)
+}
+
+/// As [`check_no_other_copy`]. An open that `may_restart` also fails if it would miss the last save.
+pub fn check_other_jobs(place: &Place, job: u64, may_restart: bool) -> Result<()> {
+    let notes = match insist(|| place.list_notes()) {
         Err(error) if is_unusable_place(&error) => return Ok(()),
         listed => listed?,
     };
-    for (other, note) in notes {
+    if may_restart {
+        deleted::check(place, job, &notes)?;
+        unfinished::check(place, &notes)?;
+    }
+    for &Listed { number: other, note, .. } in &notes {
         if note != Note::InPlace || other == guard::owner(job) {
             continue;
         }
@@ -39,7 +48,7 @@ pub fn check_no_other_copy(place: &Place, job: u64) -> Result<()> {
             )));
         }
     }
-    Ok(())
+    provisional::check(place, job, &notes)
 }
 
 /// What the user can do with the `job`'s copy. `mv` would cost the file its links and its owner.
@@ -64,7 +73,7 @@ pub fn advice(place: &Place, job: u64) -> String {
     )
 }
 
-fn quoted(entry: &Entry) -> String {
+pub fn quoted(entry: &Entry) -> String {
     format!("'{}'", entry.path().display().to_string().replace('\'', r"'\''"))
 }
 

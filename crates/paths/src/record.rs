@@ -16,6 +16,7 @@ use std::time::Duration;
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{decode, encode};
+use sheaf_core::provisional::Edits;
 use sheaf_core::timeouts;
 use sheaf_fs::is_coherent;
 use sheaf_net::os::{block_signals, thread_builder};
@@ -26,6 +27,7 @@ use crate::error::{if_present, insist, is_unusable_place};
 use crate::flush::{self, Flusher};
 use crate::permissions::only_seems_own;
 use crate::place::{Note, Place, random};
+use crate::provisional::Progress;
 use crate::rights::Rights;
 
 /// A record says which inodes may be copied and written, so only the job's user may change it.
@@ -121,6 +123,7 @@ pub struct Member {
     pub group: u64,
     pub writes: bool,
     pub is_whole_job: bool,
+    pub is_update: bool,
 }
 
 /// One version of the file that the job is writing.
@@ -158,6 +161,14 @@ pub struct Draft {
     pub is_spoiled: bool,
     /// Whether the user has been told that it is written in place.
     pub is_unprotected: bool,
+    /// What the handles that have ended have done to it since the file was last whole, or was counted.
+    pub edits: Edits,
+    /// As the last of those was opened: whether its close stands by itself, and whether the whole job had it.
+    pub is_update: bool,
+    pub is_whole_job: bool,
+    /// What the ranks of a close that has just left the file whole are to remember.
+    #[serde(skip)]
+    pub progress: Option<Progress>,
 }
 
 impl Draft {
@@ -182,6 +193,10 @@ impl Draft {
             has_orphaned_changes: false,
             is_spoiled: false,
             is_unprotected: false,
+            edits: Edits::default(),
+            is_update: false,
+            is_whole_job: false,
+            progress: None,
         }
     }
 
@@ -204,6 +219,13 @@ impl Draft {
         }
         self.handles -= 1;
         self.writers -= u32::from(member.writes);
+    }
+
+    /// Adds what the `member` has done, whose close has succeeded so far.
+    pub fn note_edits(&mut self, member: Member, edits: &Edits) {
+        self.edits.merge(edits);
+        self.is_update = member.is_update;
+        self.is_whole_job = member.is_whole_job;
     }
 
     /// Whether MPI's open has yet to create it. That makes a new file, because hints such as

@@ -17,7 +17,7 @@ use sheaf_core::comm::Comm;
 use crate::entry::{Entry, Version};
 use crate::error::{if_present, insist};
 use crate::place::{Note, Place};
-use crate::{offspring, outdated, room_watch};
+use crate::{endings, kept, offspring, outdated, room_watch};
 
 const VERSION: &str = "version";
 
@@ -118,15 +118,23 @@ fn remove(place: &Place, is_wanted: impl Fn(u64) -> bool) -> io::Result<u64> {
     Ok(freed)
 }
 
+fn is_written(place: &Place, draft: u64, found: Version) -> io::Result<bool> {
+    let noted = insist(|| if_present(place.note(draft, Note::Replaced).read_link()))?;
+    Ok(noted.is_some_and(|it| it.starts_with(VERSION) && it != text_of(found)))
+}
+
+/// Whether the version that `draft` has replaced is there, as it was then.
+pub fn is_unchanged(place: &Place, draft: u64) -> io::Result<bool> {
+    let Some(found) = place.replaced(draft).version()? else { return Ok(false) };
+    Ok(!is_written(place, draft, found)?)
+}
+
 /// Removes the version that `draft` has replaced, unless it has been written since. Gives the room that
 /// this frees. The caller then removes its notes.
 pub fn give_up(place: &Place, draft: u64) -> io::Result<u64> {
     let old = place.replaced(draft);
     let Some(found) = old.status()? else { return Ok(0) };
-    let noted = insist(|| if_present(place.note(draft, Note::Replaced).read_link()))?;
-    let is_written =
-        noted.is_some_and(|it| it.starts_with(VERSION) && it != text_of(found.version));
-    if !is_written || found.links > 1 {
+    if !is_written(place, draft, found.version)? || found.links > 1 {
         return old.remove().map(|()| if found.links == 1 { found.room } else { 0 });
     }
     let kept = place.written(draft);
@@ -145,7 +153,7 @@ pub fn give_up(place: &Place, draft: u64) -> io::Result<u64> {
 /// Removes the replaced versions of all the files in the directory of `place`, and those that this
 /// process knows of on the same file system. Gives the room that they took.
 pub fn free_room(place: &Place) -> u64 {
-    let mut places = place.neighbours_with_replaced_versions().unwrap_or_default();
+    let mut places = place.neighbours_with_spare_versions().unwrap_or_default();
     let device = |place: &Place| place.dir.identity().map(|(device, _)| device);
     for (other, close) in take_closes() {
         if device(&other) == device(place) {
@@ -154,9 +162,11 @@ pub fn free_room(place: &Place) -> u64 {
             closes().entry(other.path).or_insert(close);
         }
     }
+    places.extend(endings::deleted().into_iter().filter(|other| device(other) == device(place)));
     let mut freed = 0;
     for place in places {
-        freed += remove_all(&place);
+        // A version may have a name of each kind, and its room is freed with the last.
+        freed += remove_all(&place) + kept::free_room(&place);
         place.remove_empty_dirs();
     }
     freed

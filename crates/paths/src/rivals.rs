@@ -20,7 +20,7 @@ use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::place::{Listed, Note, Place};
 use crate::previous::check_no_other_copy;
 use crate::record::{Record, Wait};
-use crate::{earlier, replaced};
+use crate::{earlier, kept, replaced};
 
 pub fn conflict() -> Error {
     ErrorKind::Conflict
@@ -95,7 +95,7 @@ fn overtake(
     let check = || if is_expected(place.version()?) { Ok(()) } else { Err(conflict()) };
     let rivals = || notes.iter().filter(|listed| !own.has(listed));
     // A job that has lost already must not stop others.
-    if rivals().any(|rival| rival.note == Note::InPlace) {
+    if rivals().any(|rival| matches!(rival.note, Note::InPlace | Note::Whole)) {
         check_no_other_copy(place, own.job)?;
     }
     check()?;
@@ -122,6 +122,9 @@ impl Overtaken {
                 // These were removed before the rename. One that is there again is a later try's.
                 Note::Next => {}
                 Note::Earlier => _ = earlier::remove(place, number),
+                Note::Whole | Note::Older | Note::Deleted => {
+                    _ = kept::remove(place, number, listed.note)
+                }
                 Note::Replaced => {
                     _ = replaced::give_up(place, number).and_then(|_| listed.entry.remove());
                 }

@@ -43,6 +43,8 @@ pub struct Routes {
     /// long. IOR took 0.99 to 1.11 times. Set it for files that must survive a crash. See
     /// journal/ordinary-paths.md and journal/mpiio-against-romio.md.
     paths: Vec<Pattern>,
+    /// Of `SHEAF_UPDATES`: each as it is written, and as an absolute path.
+    updates: Vec<Pattern>,
     /// `SHEAF_STORE`.
     store: Option<PathBuf>,
 }
@@ -53,17 +55,17 @@ impl Routes {
         let list = |name| environment(name).unwrap_or_default();
         // A mistake in this is reported by the first open of a stored file.
         let store = variables::path(&environment, "SHEAF_STORE").ok().flatten();
-        Self::new(&list("SHEAF_FILES"), &list("SHEAF_PATHS"), store.as_deref())
+        let routes = Self::new(&list("SHEAF_FILES"), &list("SHEAF_PATHS"), store.as_deref());
+        // A match too many costs a file its protection, so a space never parts two items.
+        let items = readings(&list("SHEAF_UPDATES"), |_| false);
+        let mut updates = Vec::from_iter(items.iter().map(|item| Pattern::new(item)));
+        updates.extend(items.iter().flat_map(|item| absolute_patterns(item)));
+        Self { updates, ..routes }
     }
 
     fn new(names: &str, paths: &str, store: Option<&Path>) -> Self {
-        let mut patterns = Vec::new();
-        for path in readings(paths, |item| !has_its_spaces_on_disk(item)) {
-            patterns.extend(spellings(Path::new("."), Path::new(&path)));
-            if let Some((home, rest)) = variables::split_home(&path) {
-                patterns.extend(spellings(&home, Path::new(rest)));
-            }
-        }
+        let paths = readings(paths, |item| !has_its_spaces_on_disk(item));
+        let patterns = paths.iter().flat_map(|path| absolute_patterns(path)).collect();
         // A match too many takes a file from its path, so `ocean *.nc` must not stand for `*.nc`.
         let mut spaced_names = Vec::new();
         let names = readings(names, |item| {
@@ -76,6 +78,7 @@ impl Routes {
             names: names.iter().map(|name| (name.clone(), Pattern::new(name))).collect(),
             spaced_names,
             paths: patterns,
+            updates: Vec::new(),
             store: store.map(resolved),
         }
     }
@@ -95,8 +98,21 @@ impl Routes {
         if self.is_stored_by_name(&name.to_string_lossy()) {
             return self.stored_name(given).map(Route::Stored);
         }
-        let is_covered = !self.paths.is_empty() && self.covers(path, given);
+        let is_covered = !self.paths.is_empty() && Self::covers(&self.paths, path, given);
         Ok(if is_covered { Route::Ordinary } else { Route::LeftToMpi })
+    }
+
+    /// Whether `SHEAF_UPDATES` matches the `path` that a program gives MPI: by its last part, by its name in the
+    /// store, or as `SHEAF_PATHS` would.
+    pub fn is_update(&self, path: &[u8]) -> bool {
+        let stored = path.strip_prefix(b"sheaf:");
+        let given = Path::new(OsStr::from_bytes(stored.unwrap_or(Place::split_driver(path).1)));
+        let names =
+            [given.as_os_str(), given.file_name().unwrap_or_default()].map(OsStr::to_string_lossy);
+        let is_named = |pattern: &Pattern| names.iter().any(|name| pattern.matches(name));
+        let may_be_covered = stored.is_none() && !self.updates.is_empty();
+        self.updates.iter().any(is_named)
+            || (may_be_covered && Self::covers(&self.updates, path, given))
     }
 
     /// Whether `SHEAF_FILES` matches `name`, which is the last part of a path.
@@ -153,17 +169,26 @@ impl Routes {
     }
 
     /// A path is covered as it is written, with its directory's links resolved, or by its target.
-    fn covers(&self, path: &[u8], given: &Path) -> bool {
+    fn covers(patterns: &[Pattern], path: &[u8], given: &Path) -> bool {
         let is_plain = given.components().all(|part| part != Component::ParentDir);
         let written = std::path::absolute(given).ok().filter(|_| is_plain);
         let target = Place::of(path).map(|place| with_resolved_parent(&place.path));
         let matches = |path: &Path| {
             let text = path.to_string_lossy();
-            self.paths.iter().any(|pattern| pattern.matches(&text))
+            patterns.iter().any(|pattern| pattern.matches(&text))
         };
         let mut spellings = [written, Some(with_resolved_parent(given)), target].into_iter();
         spellings.any(|path| path.is_some_and(|path| path.ancestors().any(matches)))
     }
+}
+
+/// The absolute patterns that one item of a list of paths may stand for.
+fn absolute_patterns(path: &str) -> Vec<Pattern> {
+    let mut patterns = Vec::from_iter(spellings(Path::new("."), Path::new(path)));
+    if let Some((home, rest)) = variables::split_home(path) {
+        patterns.extend(spellings(&home, Path::new(rest)));
+    }
+    patterns
 }
 
 /// Whether an item of `SHEAF_PATHS` begins with a path that exists, and has all of its spaces.

@@ -59,6 +59,8 @@ impl MpiFile for Overtaken {
 
 fn request(job: u64, is_whole_job: bool) -> Request {
     Request {
+        is_update: true,
+        may_restart: false,
         job,
         is_whole_job,
         writes: true,

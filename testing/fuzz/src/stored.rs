@@ -243,6 +243,8 @@ pub fn records(choices: &mut Choices) {
                 arrays: Default::default(),
                 replaces: 0,
                 lineage: None,
+                save: None,
+                mark: None,
             };
             let apply = |file: &mut File, _keep| {
                 file.commit(&name, base, new.clone(), 1, File::stored_size)

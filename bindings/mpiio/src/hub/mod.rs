@@ -11,7 +11,7 @@ mod state;
 mod wire;
 
 use std::io;
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -19,11 +19,12 @@ use parking_lot::Mutex;
 use sheaf_file::{Comm, Counter};
 use sheaf_net::os::{descriptor_limit, ip_for_job, variables};
 
-use self::connection::{Endpoint, HubSecret, Invitation};
-pub use self::connection::{HubConnection, HubRequest};
+pub use self::connection::{Endpoint, HubConnection, HubRequest};
+use self::connection::{HubSecret, Invitation};
 pub use self::peers::HubPeers;
 use self::state::HubState;
 pub use self::state::number;
+pub use self::wire::random_bytes;
 use crate::error::{Class, Result};
 
 /// One rank's access to the hub of one open file.
@@ -41,7 +42,7 @@ impl Hub {
     /// Collective. If rank zero cannot listen, only the calls that need the hub fail.
     pub fn new(comm: Comm) -> Self {
         let own = (comm.rank == 0).then(|| Arc::new(Mutex::new(HubState::new(comm.size))));
-        let is_one_machine = comm.all_have(network_stack());
+        let is_one_machine = is_one_machine(comm);
         let offered = own.as_ref().filter(|_| comm.size > 1);
         let invite = || offered.and_then(|group| invite(group, comm.size, is_one_machine).ok());
         let invitation = comm.broadcast(invite().unwrap_or_default());
@@ -148,14 +149,22 @@ fn network_stack() -> u64 {
     xxhash_rust::xxh3::xxh3_64(format!("{boot:?}{namespace:?}{host:?}").as_bytes())
 }
 
+/// Collective. Whether all the ranks share a loopback interface.
+pub fn is_one_machine(comm: Comm) -> bool {
+    comm.all_have(network_stack())
+}
+
+/// Where a rank listens for others.
+pub fn listening_ip(is_one_machine: bool) -> io::Result<IpAddr> {
+    if is_one_machine {
+        return Ok(Ipv4Addr::LOCALHOST.into());
+    }
+    let interface = variables::parsed(&variables::environment, "SHEAF_INTERFACE");
+    ip_for_job(interface.map_err(|error| io::Error::other(error.message))?.as_ref())
+}
+
 fn invite(group: &Arc<Mutex<HubState>>, size: u32, is_one_machine: bool) -> io::Result<Invitation> {
-    let ip = match is_one_machine {
-        true => Ipv4Addr::LOCALHOST.into(),
-        false => {
-            let interface = variables::parsed(&variables::environment, "SHEAF_INTERFACE");
-            ip_for_job(interface.map_err(|error| io::Error::other(error.message))?.as_ref())?
-        }
-    };
+    let ip = listening_ip(is_one_machine)?;
     // A value that makes no sense turns nothing off.
     let is_trusted =
         is_one_machine || variables::trusts_network(&variables::environment) == Ok(true);

@@ -11,6 +11,7 @@ use sheaf_core::draft::{
     given_up,
 };
 use sheaf_core::numbers::is_out_of_service;
+use sheaf_core::provisional::{DraftSave, Edits};
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, Purpose};
 use sheaf_core::{AttemptId, FileName, Outcome, RunId, SheafError};
@@ -72,8 +73,15 @@ impl Ledger {
             if checks_members {
                 end_unless_all_open(transaction, &mut found)?;
             }
+            let open = transaction.attempt(owner)?;
             Ok(start.choose(owner.run, &real, found).map(|(id, record)| {
                 transaction.put(&key_of(id), &record);
+                // Otherwise the open would keep a deleted file's room from its own writes.
+                let is_over_deleted = record.draft.as_ref().is_some_and(|it| it.base.is_deleted);
+                if let Some(mut open) = open.filter(|_| is_over_deleted) {
+                    open.holds.clear();
+                    transaction.put(&Key::open(owner.run), &open);
+                }
                 record.revision(id, owner.run).expect("it has just become a member")
             }))
         })
@@ -204,14 +212,18 @@ impl Ledger {
     /// As [`Self::draft`], and adds it to what `owner` holds, since a repair may yet replace it.
     /// The draft is removed instead if a member was given up, because it may have only half of
     /// that member's writes. A revision that is committed must still be so in the `real` file.
+    ///
+    /// It also counts the close, which has made these `edits`, and gives how far the save has got.
     pub async fn hold_draft(
         &self,
         owner: AttemptId,
         real: &FileName,
         draft: RunId,
-    ) -> Result<Revision, SheafError> {
+        edits: Option<&Edits>,
+    ) -> Result<(Revision, DraftSave), SheafError> {
         let rule = |transaction: &mut Transaction, file: &mut File| {
             end_unless_all_open(transaction, file)?;
+            file.note_close(owner.run, edits);
             match file.revision(draft, owner.run).zip(transaction.attempt(owner)?) {
                 // Another member may have committed it, and not yet know that this is durable.
                 Some((newest, _))
@@ -231,9 +243,10 @@ impl Ledger {
         let keys = [Key::all_open(), Key::file(real).into()];
         let answer = |transaction: &Transaction, file: &File, newest: Revision| {
             let found = transaction.get(&Key::file(real))?.unwrap_or_default();
+            let save = file.draft.as_ref().map(|record| record.save.clone()).unwrap_or_default();
             Ok(match file.draft.as_ref().filter(|_| newest.is_committed) {
-                Some(record) => record.check_still_committed(real, &found).map(|()| newest),
-                None => Ok(newest),
+                Some(record) => record.check_still_committed(real, &found).map(|()| (newest, save)),
+                None => Ok((newest, save)),
             })
         };
         self.change_draft_and_answer((owner, draft), &keys, rule, answer).await
@@ -277,8 +290,9 @@ impl Ledger {
             let if_closed = interrupted(transaction, owner)?;
             let outcome = recorded.unwrap_or_else(|| match &draft.draft {
                 _ if !is_open => if_closed,
-                Some(record) if is_member && record.committed < revision.checkpoint.number => {
-                    apply(&mut file, record.base, keep)
+                Some(record) if is_member && record.must_commit(revision.checkpoint.number) => {
+                    let base = record.base.within(&file);
+                    apply(&mut file, base, keep)
                 }
                 Some(record) if is_member => {
                     record.check_still_committed(real, &file).map(|()| Default::default())
@@ -308,7 +322,8 @@ impl Ledger {
             transaction.may_have_committed = true;
             if outcome.is_ok() && is_open && is_member {
                 if let Some(own) = file.checkpoints.last().filter(|it| it.attempt == owner) {
-                    draft.note_commit(DraftBase::after(own), revision.checkpoint.number);
+                    let number = revision.checkpoint.number;
+                    draft.note_commit(DraftBase::after(own), number, own.save.as_deref());
                 }
                 draft.leave(owner.run, false);
                 transaction.put_file(&FileName::of_draft(revision.draft), &draft);
@@ -337,14 +352,18 @@ impl Ledger {
         .await
     }
 
-    /// Ends a draft whose file has no checkpoint, and says whether there was one.
-    pub async fn end_new_draft(&self, draft: RunId) -> Result<bool, CatalogError> {
+    /// Ends a draft if it `is_doomed`, and says whether it has.
+    pub async fn end_draft(
+        &self,
+        draft: RunId,
+        is_doomed: fn(&File) -> bool,
+    ) -> Result<bool, CatalogError> {
         self.try_change(&[key_of(draft).into()], |transaction| {
-            let is_new = record_of(transaction, draft)?.is_draft_of_new_file();
-            if is_new {
+            let ends = is_doomed(&record_of(transaction, draft)?);
+            if ends {
                 transaction.put_file(&FileName::of_draft(draft), &File::default());
             }
-            Ok(is_new)
+            Ok(ends)
         })
         .await
     }

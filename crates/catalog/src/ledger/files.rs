@@ -2,9 +2,10 @@
 
 use std::num::NonZero;
 
+use sheaf_core::provisional::Mark;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::File;
-use sheaf_core::{Checkpoint, FileName, SheafError};
+use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError};
 
 use super::Ledger;
 use crate::CatalogError;
@@ -52,6 +53,25 @@ impl Ledger {
             file.set_keep(keep);
             transaction.put_file(name, &file);
             Ok(true)
+        })
+        .await
+    }
+
+    /// Gives the checkpoint that this `attempt` has saved a `mark`, if it is still kept.
+    pub async fn mark(
+        &self,
+        name: &FileName,
+        attempt: AttemptId,
+        mark: Mark,
+    ) -> Result<(), CatalogError> {
+        self.try_change(&[Key::file(name).into()], |transaction| {
+            transaction.needs = Some(Copies::Durable);
+            let mut file = transaction.get(&Key::file(name))?.unwrap_or_default();
+            if let Some(kept) = file.checkpoints.iter_mut().find(|kept| kept.attempt == attempt) {
+                kept.mark = Some(mark);
+                transaction.put_file(name, &file);
+            }
+            Ok(())
         })
         .await
     }

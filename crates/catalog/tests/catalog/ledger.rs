@@ -282,6 +282,8 @@ fn first_checkpoint(attempt: AttemptId) -> KeptCheckpoint {
         arrays,
         replaces: 0,
         lineage: None,
+        save: None,
+        mark: None,
     }
 }
 

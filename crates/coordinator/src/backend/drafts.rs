@@ -5,6 +5,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage, Writers};
 use sheaf_core::image::{Part, Root};
+use sheaf_core::provisional::{DraftSave, Edits, Mark};
+use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{AttemptId, Checkpoint, FileName, RunId, SheafError};
 use sheaf_folder::Voucher;
 use sheaf_net::InjectedBug;
@@ -14,8 +16,8 @@ use crate::attempt::Attempt;
 use crate::call::shrinkage_of;
 
 /// How many checkpoints a close over `base` replaces.
-pub(super) fn replaced_by_close(context: &Context, base: DraftBase) -> u64 {
-    if context.host.has_bug(InjectedBug::EveryCloseCounts) { 0 } else { base.closes }
+pub(super) fn replaced_by_close(context: &Context, base: DraftBase, save: &DraftSave) -> u64 {
+    if context.host.has_bug(InjectedBug::EveryCloseCounts) { 0 } else { save.replaces(base) }
 }
 
 /// Where drafts are kept. An `owner` is the attempt that stands for one open of a file. Once it is no
@@ -93,12 +95,30 @@ pub trait Drafts: Send + Sync {
         draft: RunId,
     ) -> Result<DraftRecord, SheafError>;
 
-    /// Makes a draft's newest revision the next checkpoint of `file`, unless that has its bytes.
+    /// Makes a draft's newest revision the next checkpoint of `file`, unless that has its bytes. The close
+    /// has made these `edits`, or else stands by itself. Gives how many closes in a row have been provisional.
     async fn commit_draft(
         &self,
         owner: Attempt<'_>,
         file: &FileName,
         draft: RunId,
+        edits: Option<&Edits>,
+    ) -> Result<u64, SheafError>;
+
+    /// The newest checkpoint that `file` has in this very store, with its mark.
+    async fn marked_newest(
+        &self,
+        context: &Context,
+        file: &FileName,
+    ) -> Result<Option<KeptCheckpoint>, SheafError>;
+
+    /// Gives a checkpoint of `file` a `mark`, durably.
+    async fn mark(
+        &self,
+        context: &Context,
+        file: &FileName,
+        kept: &KeptCheckpoint,
+        mark: Mark,
     ) -> Result<(), SheafError>;
 
     /// Takes `owner` out of a draft. If it `discards` the draft, the other members lose it too. Any
@@ -122,8 +142,13 @@ pub trait Drafts: Send + Sync {
         file: &FileName,
     ) -> Result<(), SheafError>;
 
-    /// Ends a draft whose file has no checkpoint, and says whether there was one.
-    async fn end_new_draft(&self, context: &Context, draft: RunId) -> Result<bool, SheafError>;
+    /// Ends a draft if it `is_doomed`, and says whether it has.
+    async fn end_draft(
+        &self,
+        context: &Context,
+        draft: RunId,
+        is_doomed: for<'a> fn(&'a File) -> bool,
+    ) -> Result<bool, SheafError>;
 
     /// Frees the drafts that dead jobs have left of a `file` which has been removed.
     async fn free_dead_drafts(&self, context: &Context, file: &FileName) -> Result<(), SheafError>;

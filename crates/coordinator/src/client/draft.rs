@@ -12,7 +12,8 @@ use std::collections::BTreeSet;
 
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::draft::{DraftStart, JobDraft, OpenFlags};
-use sheaf_core::records::Purpose;
+use sheaf_core::provisional::Edits;
+use sheaf_core::records::{File, Purpose};
 use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, RunId, SheafError, Status};
 use sheaf_net::{InjectedBug, JoinHandle};
 
@@ -60,7 +61,8 @@ impl StoreClient {
         self.note_deletion(job, file).await?;
         let context = self.context.for_job();
         // The draft comes first. Otherwise it could be committed between the two, and stay.
-        let had_draft = context.backend.end_new_draft(&context, job.id).await?;
+        let had_draft =
+            context.backend.end_draft(&context, job.id, File::is_draft_of_new_file).await?;
         match context.backend.remove(&context, file, None, None).await {
             Err(missing) if missing.status == Status::NotCommitted && had_draft => Ok(()),
             removed => removed,
@@ -175,6 +177,12 @@ impl Draft {
 
     /// As [`Self::commit`], and leaves it to the caller to [clear up](Self::clear_up).
     pub async fn commit_and_leave(&mut self, declared: u64) -> Result<(), SheafError> {
+        self.close(declared, None).await.map(drop)
+    }
+
+    /// As [`Self::commit_and_leave`], for a close that may be [provisional](sheaf_core::provisional) by its
+    /// `edits`. Gives how many closes in a row have been.
+    pub async fn close(&mut self, declared: u64, edits: Option<&Edits>) -> Result<u64, SheafError> {
         // The saves may have used servers that were added after the draft began.
         self.client = self.client.up_to_date().await;
         let mut attempt = self.client.resume_attempt(self.id);
@@ -183,7 +191,7 @@ impl Draft {
         attempt.report.bytes = declared;
         attempt.inherits_from = self.inherits_from.clone();
         let backend = &self.client.context.backend;
-        let outcome = backend.commit_draft(attempt, &self.file, self.draft).await;
+        let outcome = backend.commit_draft(attempt, &self.file, self.draft, edits).await;
         self.leave(outcome.is_err()).await;
         outcome
     }

@@ -6,6 +6,7 @@
 mod draft;
 mod draft_access;
 mod draft_segment;
+mod endings;
 mod enrolment;
 mod extents;
 mod following;
@@ -71,6 +72,12 @@ impl StoreClient {
             context,
             counting_steps: Arc::default(),
         }
+    }
+
+    /// As this one, but its writes take the room of files that MPI-IO has deleted, if they need it.
+    #[must_use]
+    pub fn freeing_deleted_files(self) -> Self {
+        Self::within(Context { frees_deleted_files: true, ..self.context })
     }
 
     /// This client if any of its aggregators answers, and otherwise one that has the servers rebuild.

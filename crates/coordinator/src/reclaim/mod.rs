@@ -52,6 +52,9 @@ impl Context {
         revoked: &BTreeSet<Epoch>,
         is_first_try: bool,
     ) -> Result<(), SheafError> {
+        if self.frees_deleted_files {
+            Box::pin(self.remove_all_deleted()).await.ok();
+        }
         self.backend.make_room(self, attempt, revoked, is_first_try).await
     }
 

@@ -178,7 +178,8 @@ pub struct Expiry {
 impl Expiry {
     /// The rule for a file that has this `policy`. It holds only if the checkpoint just `committed` is whole.
     pub fn new(policy: FilePolicy, committed: &KeptCheckpoint) -> Self {
-        Self { wanted: policy.keep.get() - 1, replaced_from: committed.first_number() }
+        let wanted = policy.keep.get() - u32::from(!committed.is_provisional());
+        Self { wanted, replaced_from: committed.first_number() }
     }
 
     /// Whether enough are kept, so that all older ones expire unless they are [`Condition::Unknown`].

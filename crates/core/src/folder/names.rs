@@ -137,6 +137,11 @@ pub fn rot_note(dir: &str, attempt: AttemptId) -> String {
     format!("{dir}/{ROT_NOTE}{:016x}.{}", attempt.run.0, attempt.call.0)
 }
 
+/// Holds the [mark](crate::provisional::Mark) of the checkpoint in `dir`, which this `attempt` has saved.
+pub fn mark_note(dir: &str, attempt: AttemptId) -> String {
+    format!("{dir}/state@{:016x}.{}", attempt.run.0, attempt.call.0)
+}
+
 /// Stands in for the [`rot_note`] of checkpoint `number` of `file`, if that cannot be written.
 pub fn damage_note(file: &FileName, number: Checkpoint, attempt: AttemptId) -> String {
     let file = Digest::of_bytes(file.as_str().as_bytes());

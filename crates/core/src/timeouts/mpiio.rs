@@ -10,6 +10,10 @@ pub const HUB_CONNECT: Duration = Duration::from_secs(20);
 /// its place. A rank shows the secret as soon as it has connected, and tries again if it was slow.
 pub const HUB_GRACE: Duration = Duration::from_millis(50);
 
+/// How long a rank that prepares for its job's end waits for the secret on a connection. A rank of the job has sent
+/// that already, so only a stranger's connection takes this long.
+pub const ENDING_SECRET: Duration = Duration::from_secs(2);
+
 /// The pause before a rank whose connection has broken connects again. It tries
 /// a few times, since whatever has reset one connection may reset the next.
 pub const HUB_RETRY_PAUSE: Duration = Duration::from_millis(100);

@@ -85,6 +85,8 @@ impl TempFolder {
             arrays: Default::default(),
             replaces: 0,
             lineage: None,
+            save: None,
+            mark: None,
         };
         let description = Description {
             origin: None,

@@ -4,11 +4,13 @@ use prost::Message;
 use sheaf_core::codec::Malformed;
 use sheaf_core::draft::{DraftBase, DraftMember, DraftRecord, Lineage, MAX_MEMBERS, Stage};
 use sheaf_core::folder::{FilePolicy, Format};
+use sheaf_core::provisional::DraftSave;
 use sheaf_core::records::{
     ExpiredSeries, File, KeptCheckpoint, MAX_KEPT, MAX_SERIES, RecordedArrays,
 };
 use sheaf_core::{Checkpoint, RunId};
 
+use super::provisional::{DraftSaveSchema, MarkSchema, SaveSchema};
 use crate::Stored;
 use crate::arrays::{decode_arrays, encode_arrays};
 use crate::blob::{RootSchema, version_with};
@@ -54,6 +56,10 @@ struct DraftSchema {
     is_abandoned: bool,
     #[prost(message, optional, tag = 9)]
     lineage: Option<LineageSchema>,
+    #[prost(message, optional, tag = 10)]
+    save: Option<DraftSaveSchema>,
+    #[prost(bool, tag = 11)]
+    is_base_deleted: bool,
 }
 
 #[derive(Message)]
@@ -112,6 +118,8 @@ impl From<&DraftRecord> for DraftSchema {
             is_synced: draft.is_synced,
             is_abandoned: draft.is_abandoned,
             lineage: draft.lineage.map(Into::into),
+            save: (draft.save != DraftSave::default()).then(|| (&draft.save).into()),
+            is_base_deleted: draft.base.is_deleted,
             members: encode_list(draft.members.iter().map(member)),
         }
     }
@@ -136,11 +144,13 @@ impl TryFrom<DraftSchema> for DraftRecord {
                 number: Checkpoint(draft.base_number),
                 attempt: optional(draft.base, "base")?,
                 closes: draft.closes,
+                is_deleted: draft.is_base_deleted,
             },
             committed: Checkpoint(draft.committed),
             is_synced: draft.is_synced,
             is_abandoned: draft.is_abandoned,
             lineage: optional(draft.lineage, "lineage")?,
+            save: optional(draft.save, "save")?.unwrap_or_default(),
             members: decode_list(&draft.members, MAX_MEMBERS, member)?,
         })
     }
@@ -252,6 +262,10 @@ struct CheckpointSchema {
     replaces: u64,
     #[prost(message, optional, tag = 11)]
     lineage: Option<LineageSchema>,
+    #[prost(message, optional, tag = 20)]
+    save: Option<SaveSchema>,
+    #[prost(message, optional, tag = 21)]
+    mark: Option<MarkSchema>,
 }
 
 /// A list of [`CheckpointSchema`].
@@ -268,6 +282,8 @@ pub fn encode_checkpoints(checkpoints: &[KeptCheckpoint]) -> Vec<u8> {
         metadata: encode_metadata(kept.arrays.0.metadata()),
         replaces: kept.replaces,
         lineage: kept.lineage.map(Into::into),
+        save: kept.save.as_deref().map(Into::into),
+        mark: kept.mark.map(Into::into),
     }))
 }
 
@@ -284,6 +300,8 @@ pub fn decode_checkpoints(list: &[u8]) -> Result<Vec<KeptCheckpoint>, Malformed>
             arrays: RecordedArrays(decode_arrays(&checkpoint.arrays, checkpoint.metadata)?),
             replaces: checkpoint.replaces,
             lineage: optional(checkpoint.lineage, "lineage")?,
+            save: optional(checkpoint.save, "save")?.map(Box::new),
+            mark: optional(checkpoint.mark, "mark")?,
         })
     })
 }

@@ -3,6 +3,7 @@
 mod attempt;
 mod file;
 mod log;
+mod provisional;
 
 use prost::Message;
 use sheaf_core::codec::Malformed;

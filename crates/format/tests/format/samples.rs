@@ -165,6 +165,8 @@ pub fn kept(number: u64) -> KeptCheckpoint {
         arrays: RecordedArrays::default(),
         replaces: 0,
         lineage: None,
+        save: None,
+        mark: None,
     }
 }
 
@@ -261,9 +263,15 @@ pub fn draft_file() -> File {
     let member =
         |(owner, overlay)| DraftMember { owner: RunId(owner), overlay, stage: Stage::InUse };
     let members = members.map(member).into();
-    let base = DraftBase { number: Checkpoint(63), attempt: Some(attempt(7)), closes: 3 };
+    let base = DraftBase {
+        number: Checkpoint(63),
+        attempt: Some(attempt(7)),
+        closes: 3,
+        is_deleted: false,
+    };
     let committed = Checkpoint(48);
     let draft = Some(DraftRecord {
+        save: Default::default(),
         base,
         committed,
         is_synced: true,

@@ -23,6 +23,7 @@ const SETTINGS: &[&str] = &[
     "SHEAF_COMPRESS",
     "SHEAF_FILES",
     "SHEAF_PATHS",
+    "SHEAF_UPDATES",
     "SHEAF_EVERY_RANK",
     "SHEAF_JOB",
     "SHEAF_LAUNCH",

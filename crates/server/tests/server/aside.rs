@@ -42,6 +42,8 @@ async fn commit(site: &Site, attempt: AttemptId, number: u64, base: Option<Attem
         arrays: Default::default(),
         replaces: 0,
         lineage: None,
+        save: None,
+        mark: None,
     };
     let add = |record: &mut File, _| {
         record.commit(&file, base, new.clone(), 1, |_| 0).map(|()| Report::default())

@@ -104,6 +104,8 @@ pub fn checkpoint_of(attempt: AttemptId, number: Checkpoint, root: Root) -> Kept
         arrays: Default::default(),
         replaces: 0,
         lineage: None,
+        save: None,
+        mark: None,
     }
 }
 

@@ -7,9 +7,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use sheaf_core::draft::{DraftBase, FIRST_REVISION, given_up, outdated};
+use sheaf_core::draft::{DraftBase, DraftRecord, FIRST_REVISION, given_up, outdated};
 use sheaf_core::folder::{Description, Format};
 use sheaf_core::image::Root;
+use sheaf_core::provisional::Edits;
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
 use sheaf_core::{FileName, Outcome, RunId, SheafError, Status, timeouts};
 use sheaf_folder::StoredDraft;
@@ -28,15 +29,21 @@ impl InFolder {
         mut owner: Attempt<'_>,
         file: &FileName,
         id: RunId,
-    ) -> Result<(), SheafError> {
+        edits: Option<&Edits>,
+    ) -> Result<u64, SheafError> {
         let run = owner.id.run;
         let mut backoff = Backoff::up_to(timeouts::FOLDER_SWAP_PAUSE);
         let mut failed = None;
         let mut waited_for = None;
         let mut has_asked = false;
         let at_open = self.opened(owner.id).ok().and_then(|open| open.base?.description.ok());
+        let (counted, closes) = self.count_close(&owner, id, edits).await?;
+        let mut counted = Some(counted);
         loop {
-            let draft = self.draft_to_commit(&owner, id).await?;
+            let draft = match counted.take() {
+                Some(draft) => draft,
+                None => self.draft_to_commit(&owner, id).await?,
+            };
             let parent = self.open_save(&mut owner, file, None).await?;
             let OpenSave { base: found, damaged_parent, .. } = self.opened(owner.id)?;
             let newest = Newest::of(found);
@@ -50,10 +57,11 @@ impl InFolder {
                 if newest.exists() && number > FIRST_REVISION {
                     self.folder.persist(|| checkpoints.make_durable()).await;
                 }
-                return Ok(());
+                return Ok(closes);
             }
             let is_shared = record.members().any(|member| member != run);
-            let base = record.draft.map(|record| record.base).unwrap_or_default();
+            let DraftRecord { base, save, .. } = record.draft.unwrap_or_default();
+            let base = base.within(&newest.record);
             if !self.is_still_base(&owner, file, &draft, base, &newest, at_open.as_ref()).await? {
                 return Err(outdated(file));
             }
@@ -80,17 +88,19 @@ impl InFolder {
             self.update(owner.id, |open| {
                 open.origin = Some(draft.origin(number));
                 open.lineage = revision.lineage;
-                open.replaces = replaced_by_close(owner.context, base);
+                open.progress = save.to_commit();
+                open.replaces = replaced_by_close(owner.context, base, &save);
             });
             failed = match self.save_revision(&mut owner, file, base, &revision.checkpoint).await {
                 Ok(report) => {
                     let own = DraftBase {
                         number: report.checkpoint,
                         attempt: Some(owner.id),
-                        closes: base.closes + 1,
+                        closes: save.replaces(base) + 1,
+                        is_deleted: false,
                     };
                     let rule = |record: &mut File| {
-                        record.note_commit(own, number);
+                        record.note_commit(own, number, save.to_commit().as_deref());
                         // Later closes would wait for it, if it has paused between its commit and this step.
                         base.attempt.inspect(|saver| record.leave(saver.run, false));
                         record.leave(run, false);
@@ -101,7 +111,7 @@ impl InFolder {
                     if !newest.exists() {
                         self.folder.forget_reads(id).await;
                     }
-                    return Ok(());
+                    return Ok(closes);
                 }
                 Err(error) if id == run => {
                     // If this open was given up meanwhile, its files went with it, and nothing is damaged.
@@ -122,6 +132,28 @@ impl InFolder {
             owner.id.call.0 += 1;
             backoff.wait(&owner.context.host).await;
         }
+    }
+
+    /// Counts the close in the draft `id`. Gives that, and how many closes in a row have been provisional.
+    async fn count_close(
+        &self,
+        owner: &Attempt<'_>,
+        id: RunId,
+        edits: Option<&Edits>,
+    ) -> Result<(StoredDraft, u64), SheafError> {
+        let draft = self.draft_to_commit(owner, id).await?;
+        let rule = |record: &mut File| {
+            record.note_close(owner.id.run, edits);
+            Ok(())
+        };
+        let counted = owner.retrying(|| draft.update(rule)).await?;
+        // Another member may have joined and died since the draft was looked at.
+        let draft = match counted.filter(|it| it.record.members().eq(draft.record.members())) {
+            Some(counted) => counted,
+            None => self.draft_to_commit(owner, id).await?,
+        };
+        let closes = draft.record.draft.as_ref().map_or(0, |it| it.save.provisional_closes());
+        Ok((draft, closes))
     }
 
     /// Waits until it is known that no close had failed, and left its half in `draft`, before this began.

@@ -10,6 +10,7 @@ use sheaf_core::draft::{DraftBase, DraftOrigin, DraftRecord, DraftStart, Writers
 use sheaf_core::draft::{JobDraft, Revision, Stage, given_up};
 use sheaf_core::folder::{Format, Found, record_of};
 use sheaf_core::image::{Part, Root};
+use sheaf_core::provisional::{Edits, Mark};
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::retry::may_pass;
 use sheaf_core::{AttemptId, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
@@ -47,7 +48,8 @@ impl Newest {
         if let Some((checkpoint, origin)) = self.record.checkpoints.last().zip(self.origin)
             && origin == draft.origin(origin.revision)
         {
-            record.note_commit(DraftBase::after(checkpoint), origin.revision);
+            let save = checkpoint.save.as_deref();
+            record.note_commit(DraftBase::after(checkpoint), origin.revision, save);
         }
         record
     }
@@ -122,6 +124,19 @@ impl InFolder {
         Ok(Newest::of(owner.retrying(|| own.newest()).await?))
     }
 
+    /// Fills in the marks of a `record`, if the open is a job's. No other heeds them.
+    async fn read_marks(
+        &self,
+        owner: &Attempt<'_>,
+        start: &DraftStart<'_>,
+        record: &mut File,
+    ) -> Result<(), SheafError> {
+        for kept in record.checkpoints.iter_mut().filter(|_| start.job.is_some()) {
+            kept.mark = owner.retrying(|| self.folder.mark_of(kept)).await?;
+        }
+        Ok(())
+    }
+
     /// Joins or begins a draft. Gives its name, and how that went.
     async fn try_start(
         &self,
@@ -153,7 +168,8 @@ impl InFolder {
             owner.retrying(|| shared.end()).await?;
             return Ok((run, Try::Overtaken));
         }
-        let newest = self.newest(owner, start.real).await?;
+        let mut newest = self.newest(owner, start.real).await?;
+        self.read_marks(owner, start, &mut newest.record).await?;
         // An open that joins a draft, or empties the file, inherits nothing from `SHEAF_FROM`.
         let joins = shared.as_ref().is_some_and(|shared| shared.record.draft.is_some());
         let inherits = !joins && !start.flags.truncate && !newest.exists();
@@ -173,7 +189,10 @@ impl InFolder {
         let parent = match newest.exists() {
             true => newest.record.clone(),
             false => {
-                Newest::of(self.read_or_newest_elsewhere(owner, start.real, read).await?).record
+                let found = self.read_or_newest_elsewhere(owner, start.real, read).await?;
+                let mut record = Newest::of(found).record;
+                self.read_marks(owner, start, &mut record).await?;
+                record
             }
         };
         let elsewhere = parent.checkpoints.last().filter(|_| !newest.exists());
@@ -517,8 +536,33 @@ impl Drafts for InFolder {
         owner: Attempt<'_>,
         file: &FileName,
         draft: RunId,
+        edits: Option<&Edits>,
+    ) -> Result<u64, SheafError> {
+        self.close(owner, file, draft, edits).await
+    }
+
+    async fn marked_newest(
+        &self,
+        context: &Context,
+        file: &FileName,
+    ) -> Result<Option<KeptCheckpoint>, SheafError> {
+        let checkpoints = self.folder.checkpoints(file)?;
+        let Some(found) = retrying(context, || checkpoints.newest()).await? else {
+            return Ok(None);
+        };
+        let kept = found.description?.checkpoint;
+        let mark = retrying(context, || self.folder.mark_of(&kept)).await?;
+        Ok(Some(KeptCheckpoint { mark, ..kept }))
+    }
+
+    async fn mark(
+        &self,
+        context: &Context,
+        _: &FileName,
+        kept: &KeptCheckpoint,
+        mark: Mark,
     ) -> Result<(), SheafError> {
-        self.close(owner, file, draft).await
+        retrying(context, || self.folder.write_mark(kept, mark)).await
     }
 
     async fn leave_draft(
@@ -543,15 +587,20 @@ impl Drafts for InFolder {
         Some(self.folder.voucher(dir, id))
     }
 
-    async fn end_new_draft(&self, context: &Context, draft: RunId) -> Result<bool, SheafError> {
+    async fn end_draft(
+        &self,
+        context: &Context,
+        draft: RunId,
+        is_doomed: for<'a> fn(&'a File) -> bool,
+    ) -> Result<bool, SheafError> {
         let rule = |record: &mut File| {
-            if record.is_draft_of_new_file() {
+            if is_doomed(record) {
                 *record = File::default();
             }
             Ok(())
         };
         let found = retrying(context, || self.folder.draft(draft)).await?;
-        let Some(found) = found.filter(|found| found.record.is_draft_of_new_file()) else {
+        let Some(found) = found.filter(|found| is_doomed(&found.record)) else {
             return Ok(false);
         };
         retrying(context, || found.update(rule)).await?;

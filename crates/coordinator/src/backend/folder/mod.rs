@@ -23,6 +23,7 @@ use sheaf_core::draft::{DraftOrigin, Lineage};
 use sheaf_core::folder::Found;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::message::job::RollCall;
+use sheaf_core::provisional;
 use sheaf_core::records::{File, KeptCheckpoint, Purpose, RunOutcomes};
 use sheaf_core::{
     AttemptId, Call, Checkpoint, Epoch, FileName, ObjectId, Outcome, RunId, SheafError, Status,
@@ -87,6 +88,8 @@ struct OpenSave {
     replaces: u64,
     /// See [`KeptCheckpoint::lineage`].
     lineage: Option<Lineage>,
+    /// See [`KeptCheckpoint::save`].
+    progress: Option<Box<provisional::Save>>,
     /// Whether some of it could not be [read back](read_back) in time.
     is_unread: bool,
 }

@@ -225,8 +225,8 @@ impl InFolder {
     ) -> Result<Outcome, SheafError> {
         let (open, mut save) = self.begun(attempt.id)?;
         let reads_back = open.leaves_only_one(attempt);
-        let OpenSave { base, objects, origin, replaces, is_unread, .. } = open;
-        let checkpoint = KeptCheckpoint { replaces, ..checkpoint };
+        let OpenSave { base, objects, origin, replaces, progress, is_unread, .. } = open;
+        let checkpoint = KeptCheckpoint { replaces, save: progress, ..checkpoint };
         let policy = attempt.file_policy.ok_or_else(out_of_turn)?;
         let earlier = base.as_ref().map(Found::numbers_so_far).unwrap_or_default();
         let says_keep = attempt.context.cluster.folder.is_some_and(|it| it.keep.is_some());

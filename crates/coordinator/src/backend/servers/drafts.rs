@@ -7,6 +7,7 @@ use futures::FutureExt;
 use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage, Writers};
 use sheaf_core::image::{Manifest, Part, Root};
 use sheaf_core::numbers::is_out_of_service;
+use sheaf_core::provisional::{DraftSave, Edits, Mark};
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
 use sheaf_core::{AttemptId, Boot, Checkpoint, FileName, Report, RunId, SheafError, timeouts};
 use sheaf_folder::Voucher;
@@ -38,6 +39,7 @@ async fn commit_revision(
     owner: &Attempt<'_>,
     file: &FileName,
     revision: &Revision,
+    save: &DraftSave,
     root: Root,
 ) -> Result<Report, SheafError> {
     let context = owner.context;
@@ -47,13 +49,14 @@ async fn commit_revision(
         time: context.host.date(),
         root,
         lineage: revision.lineage,
+        save: save.to_commit(),
         ..revision.checkpoint.clone()
     };
     let add = |record: &mut File, base: DraftBase, keep| {
         let keep = record.settle_keep(context.cluster.asked_keep, keep);
         let number = next_number(base.number, file)?;
         let report = Report { checkpoint: number, ..owner.report.clone() };
-        let replaces = replaced_by_close(context, base);
+        let replaces = replaced_by_close(context, base, save);
         let new =
             KeptCheckpoint { number, replaces, report: Box::new(report.clone()), ..new.clone() };
         record.commit(file, base.attempt, new, keep, File::stored_size).map(|()| report)
@@ -65,7 +68,7 @@ async fn commit_revision(
 /// Whether a draft may have to start as an empty image. An open that will find no file must not
 /// store one, since it would then need servers to learn that.
 async fn may_start_blank(context: &Context, start: &DraftStart<'_>) -> Result<bool, SheafError> {
-    if start.flags.truncate || start.held.is_some() {
+    if start.flags.truncate || start.held.is_some_and(|held| held.deleter().is_none()) {
         return Ok(start.flags.truncate);
     }
     match start.job {
@@ -174,11 +177,12 @@ impl Drafts for OnServers {
         mut owner: Attempt<'_>,
         file: &FileName,
         draft: RunId,
-    ) -> Result<(), SheafError> {
+        edits: Option<&Edits>,
+    ) -> Result<u64, SheafError> {
         let context = owner.context;
-        let revision = context.ledger.hold_draft(owner.id, file, draft).await?;
+        let (revision, save) = context.ledger.hold_draft(owner.id, file, draft, edits).await?;
         if revision.is_committed {
-            return Ok(());
+            return Ok(save.provisional_closes());
         }
         let lease = owner.lease();
         owner.report.file_size = revision.checkpoint.size;
@@ -189,7 +193,7 @@ impl Drafts for OnServers {
         let mut root = lease.throughout(durable).await?;
         context.host.step(Step::Confirmed).await;
         let report = loop {
-            match commit_revision(&owner, file, &revision, root.clone()).await {
+            match commit_revision(&owner, file, &revision, &save, root.clone()).await {
                 Err(refusal) if is_out_of_service(&refusal) => {
                     root = lease.throughout(owner.confirm_anew(&root, refusal)).await?;
                 }
@@ -199,7 +203,25 @@ impl Drafts for OnServers {
         if report.checkpoint > Checkpoint(0) {
             events::committed(owner.id, file, &report);
         }
-        Ok(())
+        Ok(save.provisional_closes())
+    }
+
+    async fn marked_newest(
+        &self,
+        context: &Context,
+        file: &FileName,
+    ) -> Result<Option<KeptCheckpoint>, SheafError> {
+        Ok(context.retry_catalog(|| context.ledger.file(file)).await?.checkpoints.pop())
+    }
+
+    async fn mark(
+        &self,
+        context: &Context,
+        file: &FileName,
+        kept: &KeptCheckpoint,
+        mark: Mark,
+    ) -> Result<(), SheafError> {
+        context.retry_catalog(|| context.ledger.mark(file, kept.attempt, mark)).await
     }
 
     async fn leave_draft(
@@ -228,8 +250,13 @@ impl Drafts for OnServers {
         None
     }
 
-    async fn end_new_draft(&self, context: &Context, draft: RunId) -> Result<bool, SheafError> {
-        context.retry_catalog(|| context.ledger.end_new_draft(draft)).await
+    async fn end_draft(
+        &self,
+        context: &Context,
+        draft: RunId,
+        is_doomed: for<'a> fn(&'a File) -> bool,
+    ) -> Result<bool, SheafError> {
+        context.retry_catalog(|| context.ledger.end_draft(draft, is_doomed)).await
     }
 
     /// Maintenance does that as soon as their leases lapse.

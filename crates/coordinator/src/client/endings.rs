@@ -1,0 +1,106 @@
+//! What a job leaves undecided in a file until it has ended well: see [`sheaf_core::provisional`].
+
+use sheaf_core::draft::JobDraft;
+use sheaf_core::provisional::Mark;
+use sheaf_core::records::{File, KeptCheckpoint};
+use sheaf_core::{FileName, RunId, SheafError, Status};
+
+use super::StoreClient;
+use crate::Context;
+
+fn no_such_file(file: &FileName) -> SheafError {
+    Status::NotCommitted.because(format!("there is no file {file}"))
+}
+
+impl StoreClient {
+    /// The newest checkpoint that `file` has in this very store, with its mark.
+    pub async fn marked_newest(
+        &self,
+        file: &FileName,
+    ) -> Result<Option<KeptCheckpoint>, SheafError> {
+        self.context.backend.marked_newest(&self.context.for_job(), file).await
+    }
+
+    /// Gives a checkpoint of `file` a `mark`, durably.
+    pub async fn mark(
+        &self,
+        file: &FileName,
+        kept: &KeptCheckpoint,
+        mark: Mark,
+    ) -> Result<(), SheafError> {
+        self.context.backend.mark(&self.context.for_job(), file, kept, mark).await
+    }
+
+    /// Hides `file` from the `job`, which has deleted it, and keeps its checkpoints.
+    pub async fn hide(&self, job: JobDraft, file: &FileName) -> Result<(), SheafError> {
+        self.note_deletion(job, file).await?;
+        let context = self.context.for_job();
+        // The draft comes first. Otherwise it could be committed between the two, and stay in sight.
+        let had_draft =
+            context.backend.end_draft(&context, job.id, |it| it.draft.is_some()).await?;
+        let hide = async {
+            match self.marked_newest(file).await?.filter(|kept| kept.deleter() != Some(job.id)) {
+                Some(kept) => self.mark(file, &kept, Mark::DeletedBy(job.id)).await,
+                None if had_draft => Ok(()),
+                None => Err(no_such_file(file)),
+            }
+        };
+        match hide.await {
+            // No restart could read a damaged file, and in a full store the mark itself needs the room.
+            Err(error) if matches!(error.status, Status::Corrupt | Status::NoSpace) => {
+                context.backend.remove(&context, file, None, None).await
+            }
+            hidden => hidden,
+        }
+    }
+
+    /// Follows the good end of the `job`. Its provisional save of `file` stands, and so does its deletion.
+    pub async fn settle(&self, job: RunId, file: &FileName) -> Result<(), SheafError> {
+        match self.marked_newest(file).await? {
+            Some(kept) if kept.deleter() == Some(job) => {
+                self.context.remove_deleted(file, &kept).await
+            }
+            Some(kept) if kept.awaited_job() == Some(job) => {
+                self.mark(file, &kept, Mark::Settled).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Lets every job open `file` as it is, although the last to change or delete it has not ended well.
+    pub async fn accept(&self, file: &FileName) -> Result<(), SheafError> {
+        let kept = self.marked_newest(file).await?.ok_or_else(|| no_such_file(file))?;
+        let is_undecided = kept.awaited_job().is_some() || kept.deleter().is_some();
+        if is_undecided { self.mark(file, &kept, Mark::Settled).await } else { Ok(()) }
+    }
+}
+
+impl Context {
+    /// Removes a `file` whose `deleted` checkpoint is still its newest.
+    async fn remove_deleted(
+        &self,
+        file: &FileName,
+        deleted: &KeptCheckpoint,
+    ) -> Result<(), SheafError> {
+        let seen = self.backend.file(self, file).await?;
+        let is_newest =
+            |seen: &File| seen.checkpoints.last().is_some_and(|it| it.attempt == deleted.attempt);
+        if is_newest(&seen) {
+            self.backend.remove(self, file, None, Some(&seen)).await
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Removes the files that any job has deleted, for a write that needs their room.
+    pub(crate) async fn remove_all_deleted(&self) -> Result<(), SheafError> {
+        for file in self.backend.files(self).await?.into_keys() {
+            // A file that is damaged or closed to this user must not keep the others.
+            let Ok(Some(newest)) = self.backend.marked_newest(self, &file).await else { continue };
+            if newest.deleter().is_some() {
+                self.remove_deleted(&file, &newest).await.ok();
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,104 @@
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use super::Verdict::{Emptied, ProvisionalAfterWhole as Begins, StillProvisional as GoesOn, Whole};
+use super::*;
+
+fn writing(ranges: impl IntoIterator<Item = (u64, u64)>) -> Edits {
+    let ranges = ranges.into_iter().map(|(start, end)| ByteRange::new(start, end));
+    Edits { written: Written::new(ranges, Tally::default()), ..Edits::default() }
+}
+
+fn field(number: u64) -> Edits {
+    writing([(10 * number, 10 * number + 10)])
+}
+
+fn verdicts(mut save: Save, closes: impl IntoIterator<Item = Edits>) -> Vec<Verdict> {
+    closes.into_iter().map(|edits| save.close(&edits, 1 << 40)).collect()
+}
+
+fn found(size: u64) -> Save {
+    Save::of_size(Phase::Found, size)
+}
+
+#[test]
+fn a_save_in_several_opens_is_whole_only_at_its_last_close() {
+    let closes = [0, 1, 2, 2, 0, 1].map(field);
+    assert_eq!(verdicts(found(30), closes), [Begins, GoesOn, Whole, Begins, GoesOn, Whole]);
+}
+
+#[test]
+fn the_first_close_of_the_second_save_does_not_pass_for_its_last() {
+    for order in [[0, 1, 2], [2, 1, 0]] {
+        let closes = [order, order].concat().into_iter().map(field);
+        let expected = [Emptied, Begins, GoesOn, Begins, GoesOn, Whole];
+        assert_eq!(verdicts(Save::default(), closes), expected);
+    }
+}
+
+#[test]
+fn a_header_that_every_close_rewrites_does_not_end_the_first_save() {
+    let closes = [1, 2, 3, 1, 2, 3].map(|it| writing([(0, 5), (10 * it, 10 * it + 10)]));
+    assert_eq!(verdicts(Save::default(), closes), [Emptied, Begins, GoesOn, Begins, GoesOn, Whole]);
+}
+
+#[test]
+fn a_version_that_may_be_mixed_never_becomes_the_one_that_is_kept() {
+    let closes = [writing([(0, 5), (30, 40)]), field(1)];
+    assert_eq!(verdicts(Save::of_size(Phase::Whole, 30), closes), [Begins, GoesOn]);
+}
+
+#[test]
+fn a_larger_save_over_another_jobs_is_whole_in_any_order() {
+    assert_eq!(verdicts(found(20), [2, 1, 0].map(field)), [Begins, GoesOn, Whole]);
+}
+
+#[test]
+fn bytes_that_are_cut_off_need_not_be_rewritten() {
+    let cutting = |size| Edits { cut: Some(size), ..field(0) };
+    let closes = [cutting(20), cutting(10), field(1), cutting(0)];
+    assert_eq!(verdicts(found(30), closes), [Begins, Whole, Begins, Emptied]);
+}
+
+#[test]
+fn a_gap_that_the_previous_save_has_left_need_not_be_written() {
+    let padded = || writing([(0, 5), (10, 20)]);
+    let mut save = Save::default();
+    assert_eq!([(); 2].map(|()| save.close(&padded(), 20)), [Emptied, Whole]);
+    assert_eq!(save.for_next_job().close(&padded(), 20), Whole);
+}
+
+#[test]
+fn a_save_with_unknown_writes_is_taken_to_have_no_gap() {
+    let mut save = Save::default();
+    save.close(&Edits { has_unknown_writes: true, ..field(0) }, 30);
+    assert_eq!(save.close(&field(0), 30), Begins);
+}
+
+#[test]
+fn more_pieces_than_can_be_listed_still_add_up_to_a_whole_save() {
+    let rank = |rank: u64| writing((0..5000).map(|it| (3 * it + rank, 3 * it + rank + 1)));
+    let closes = [2, 0, 1, 0, 1, 2].map(rank);
+    assert_eq!(verdicts(Save::default(), closes), [Emptied, Begins, GoesOn, Begins, GoesOn, Whole]);
+    assert_eq!(verdicts(found(15_000), [0, 1, 1].map(rank)), [Begins, GoesOn, GoesOn]);
+}
+
+proptest! {
+    #[test]
+    fn a_file_is_whole_only_once_each_byte_has_been_rewritten(
+        closes in vec((0..4u64, 1..5u64, 1..4u64, 1..3000u64), 1..8),
+    ) {
+        const SIZE: u64 = 6000;
+        let mut save = found(SIZE);
+        let mut is_old = vec![true; SIZE as usize];
+        for (start, gap, length, count) in closes {
+            let starts = (0..count).map(|it| start + it * (length + gap - 1));
+            let ranges = Vec::from_iter(starts.map(|it| (it.min(SIZE), (it + length).min(SIZE))));
+            ranges.iter().for_each(|&(start, end)| is_old[start as usize..end as usize].fill(false));
+            if save.close(&writing(ranges), SIZE) == Whole {
+                prop_assert!(!is_old.contains(&true));
+                break;
+            }
+        }
+    }
+}
