@@ -25,6 +25,7 @@ mod file;
 mod handle;
 mod hub;
 mod layout;
+mod looks;
 mod mpi;
 mod path_writes;
 mod regrets;

@@ -8,7 +8,7 @@ use sheaf::drafts::{FileName, JobDraft, Session};
 
 use crate::endings::{self, Undecided};
 use crate::session::{existing_session, session};
-use crate::{Result, last_read};
+use crate::{Result, last_read, looks};
 
 /// The files that this process has deleted while its job had no name, and under which name it has hidden each.
 static DELETED: Mutex<BTreeMap<FileName, Option<JobDraft>>> = Mutex::new(BTreeMap::new());
@@ -34,6 +34,7 @@ fn hide(name: &FileName, job: JobDraft) -> Result<()> {
     if hidden.as_ref().err().is_none_or(|error| error.status != Status::NotCommitted) {
         endings::remember(name, Undecided::Change(job.id));
     }
+    looks::take_down_if_removed(session, name);
     hidden
 }
 
@@ -46,11 +47,13 @@ pub fn draft_of(job: u64, name: &FileName, writes: bool) -> JobDraft {
 /// Removes a file at once, with all its checkpoints, and with what the `job` has written if it is new.
 pub fn remove(name: &FileName, job: u64) -> Result<()> {
     let session = session()?;
-    if job == 0 {
+    let removed = if job == 0 {
         DELETED.lock().insert(name.clone(), None);
-        return session.wait(session.store().remove(name));
-    }
-    session.wait(session.store().remove_in(Session::job_draft(job, name, true), name))
+        session.wait(session.store().remove(name))
+    } else {
+        session.wait(session.store().remove_in(Session::job_draft(job, name, true), name))
+    };
+    removed.inspect(|()| looks::take_down(session, name))
 }
 
 /// Tells the job's other processes what this one has read and deleted while the job had no name.

@@ -9,8 +9,8 @@ use sheaf::drafts::{FileName, RunId};
 use sheaf_core::AttemptId;
 use sheaf_core::provisional::{Mark, notice};
 
-use crate::Result;
 use crate::session::session;
+use crate::{Result, looks};
 
 /// What the job's good end is to do to one file.
 #[derive(Clone, Copy)]
@@ -40,6 +40,10 @@ pub fn note_commit(file: &FileName, job: RunId, closes: u64) {
     }
 }
 
+pub fn is_undecided(file: &FileName) -> bool {
+    UNDECIDED.lock().contains_key(file)
+}
+
 /// Whether anything of this process's depends on how its job ends.
 pub fn awaits_good_end() -> bool {
     !UNDECIDED.lock().is_empty()
@@ -56,7 +60,11 @@ fn decide(file: &FileName, undecided: Undecided) -> Result<()> {
     let session = session()?;
     let store = session.store();
     match undecided {
-        Undecided::Change(job) => session.wait(store.settle(job, file)),
+        Undecided::Change(job) => {
+            session.wait(store.settle(job, file))?;
+            looks::take_down_if_removed(session, file);
+            Ok(())
+        }
         Undecided::Unfinished(real) => match session.wait(store.marked_newest(file))? {
             Some(kept) => session.wait(store.mark(file, &kept, Mark::NewerThan(real))),
             None => Ok(()),

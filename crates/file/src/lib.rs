@@ -31,6 +31,7 @@ mod file;
 mod holdings;
 mod incomplete;
 mod last_read;
+mod looks;
 mod mapped;
 mod memory;
 mod news;
@@ -47,6 +48,7 @@ mod team;
 mod watching;
 
 pub use sheaf_core::open_file::HandleId;
+pub use sheaf_fs::Signpost;
 
 pub use self::access::{Access, AccessRuns, Strides};
 pub use self::coherence::{answer_claims, answer_recall, lock_for_access, lock_for_resize, size};
@@ -56,6 +58,7 @@ pub use self::endings::{awaits_good_end, end_well};
 pub use self::file::OpenFile;
 pub use self::holdings::Peers;
 pub use self::incomplete::{Incomplete, find_incomplete};
+pub use self::looks::second_look;
 pub use self::news::Counter;
 pub use self::other_opens::OtherOpens;
 pub use self::regret::Regret;
