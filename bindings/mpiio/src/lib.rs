@@ -28,7 +28,6 @@ mod layout;
 mod looks;
 mod mpi;
 mod path_writes;
-mod regrets;
 mod routes;
 mod routing;
 mod settings;

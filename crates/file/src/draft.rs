@@ -4,7 +4,6 @@
 //! and the others are in [`StoredBytes`]. Publishing moves bytes to the overlay if they are few,
 //! and otherwise to the draft. A collective write is published before it returns.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -74,11 +73,6 @@ pub struct OpenDraft {
     source: Option<Source>,
     /// Calls through handles that have outlasted the open fail.
     has_ended: bool,
-}
-
-thread_local! {
-    /// The run as which this thread has last tried to commit a draft.
-    pub static LAST_COMMITTER: Cell<RunId> = const { Cell::new(RunId(0)) };
 }
 
 /// Whether `runs` are too many and too short for a rank to store or fetch by itself.
@@ -735,7 +729,6 @@ impl OpenDraft {
 
     /// Gives how many closes in a row have been provisional.
     fn commit(&self, mut draft: Draft, declared: u64, edits: Option<&Edits>) -> Result<u64> {
-        LAST_COMMITTER.set(draft.owner());
         let outcome = self.stored.session.wait(draft.close(declared, edits));
         if outcome.is_ok() && self.options.flags.by_path {
             looks::show(self.stored.session, &self.name);
