@@ -297,7 +297,10 @@ impl Remove {
         let _spinner = show::spinner("Removing");
         let CommandClient { runtime, store, .. } = &client;
         if let Some(number) = self.after {
-            return Ok(runtime.block_on(store.go_back(&self.file, Checkpoint(number)))?);
+            runtime.block_on(store.go_back(&self.file, Checkpoint(number)))?;
+            // Its close may have been provisional, and the user has now chosen it. If this fails, the next open says so.
+            runtime.block_on(store.accept(&self.file)).ok();
+            return Ok(());
         }
         let removed = runtime.block_on(store.remove(&self.file));
         // A file that was never committed may have a draft too. What is left now, a sweep frees later.
