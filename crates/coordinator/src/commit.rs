@@ -48,6 +48,7 @@ impl Attempt<'_> {
             lineage: None,
             save: None,
             mark: None,
+            pin: None,
         };
         let report = self.context.backend.commit(self, file, base, new).await?;
         events::committed(self.id, file, &report);

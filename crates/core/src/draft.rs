@@ -394,6 +394,7 @@ impl KeptCheckpoint {
             lineage: None,
             save: None,
             mark: None,
+            pin: None,
         }
     }
 

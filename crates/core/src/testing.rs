@@ -87,6 +87,7 @@ pub fn checkpoint(number: u64, data: &[ObjectId]) -> KeptCheckpoint {
         lineage: None,
         save: None,
         mark: None,
+        pin: None,
     }
 }
 

@@ -245,6 +245,7 @@ pub fn records(choices: &mut Choices) {
                 lineage: None,
                 save: None,
                 mark: None,
+                pin: None,
             };
             let apply = |file: &mut File, _keep| {
                 file.commit(&name, base, new.clone(), 1, File::stored_size)

@@ -284,6 +284,7 @@ fn first_checkpoint(attempt: AttemptId) -> KeptCheckpoint {
         lineage: None,
         save: None,
         mark: None,
+        pin: None,
     }
 }
 

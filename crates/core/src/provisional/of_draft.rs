@@ -23,7 +23,7 @@ pub enum Mark {
 }
 
 impl KeptCheckpoint {
-    /// Whether its close was provisional. It then does not count towards `keep` while it is the newest.
+    /// Whether its close was provisional.
     pub fn is_provisional(&self) -> bool {
         self.save.as_ref().is_some_and(|save| save.is_provisional())
     }
@@ -32,6 +32,20 @@ impl KeptCheckpoint {
     pub fn awaited_job(&self) -> Option<RunId> {
         let is_unsettled = self.is_provisional() && self.mark.is_none();
         self.lineage.map(|lineage| lineage.job).filter(|_| is_unsettled)
+    }
+
+    /// Whether the version before this provisional one may be from the first close of the same save.
+    fn may_follow_a_part(&self) -> bool {
+        self.save.as_ref().is_some_and(|save| save.began_empty && save.phase == Phase::Adding)
+    }
+
+    /// How many checkpoints its file must keep while this is the newest, so that a whole one is among them.
+    pub fn least_keep(&self) -> u32 {
+        match self.awaited_job() {
+            None => 1,
+            Some(_) if self.may_follow_a_part() => 3,
+            Some(_) => 2,
+        }
     }
 
     /// The job that has deleted its file, if one has.
@@ -57,9 +71,7 @@ impl KeptCheckpoint {
                 "To go back to the last whole version, run `sheaf rm {file} --after {whole}`"
             ),
         };
-        let may_be_part =
-            self.save.as_ref().is_some_and(|it| it.began_empty && it.phase == Phase::Adding);
-        let doubt = match may_be_part {
+        let doubt = match self.may_follow_a_part() {
             true => {
                 " (or an earlier one from `sheaf ls`, if that was only the first close of this save)"
             }

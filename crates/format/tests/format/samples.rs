@@ -130,6 +130,7 @@ pub fn report() -> Report {
         saved_by: Some(attempt(7)),
         arrays: Contents::default(),
         has_list: false,
+        has_copies: false,
         bytes: 3_000_000_000,
         shrinkage: 0,
         pieces: 490_000_000,
@@ -167,6 +168,7 @@ pub fn kept(number: u64) -> KeptCheckpoint {
         lineage: None,
         save: None,
         mark: None,
+        pin: None,
     }
 }
 
@@ -306,6 +308,8 @@ pub fn description() -> Description {
         objects: [(inherited, 1 << 33), (object(0), 0), (object(4), 70)].into(),
         origin: None,
         keep_lost_with: None,
+        place: None,
+        pinned_before: Default::default(),
     }
 }
 

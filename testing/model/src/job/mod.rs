@@ -106,6 +106,7 @@ pub fn checkpoint_of(attempt: AttemptId, number: Checkpoint, root: Root) -> Kept
         lineage: None,
         save: None,
         mark: None,
+        pin: None,
     }
 }
 

@@ -558,11 +558,18 @@ impl Drafts for InFolder {
     async fn mark(
         &self,
         context: &Context,
-        _: &FileName,
+        file: &FileName,
         kept: &KeptCheckpoint,
         mark: Mark,
     ) -> Result<(), SheafError> {
-        retrying(context, || self.folder.write_mark(kept, mark)).await
+        retrying(context, || self.folder.write_mark(kept, mark)).await?;
+        if mark == Mark::Settled {
+            // The last whole version may have been one more than the file keeps. The next save would see to it too.
+            let options = context.cluster.folder.unwrap_or_default();
+            self.folder.expire_overdue_of(file, options).await.ok();
+            self.folder.finish_chores().await;
+        }
+        Ok(())
     }
 
     async fn leave_draft(
