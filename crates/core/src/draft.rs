@@ -17,7 +17,7 @@ use crate::codec::at_most;
 use crate::image::{Blob, FileSpan, Root};
 use crate::provisional::{DraftSave, Edits, Save};
 use crate::records::{File, KeptCheckpoint};
-use crate::{AttemptId, Checkpoint, Epoch, FileName, MAX_FILE_SIZE, ObjectId};
+use crate::{AttemptId, Call, Checkpoint, Epoch, FileName, MAX_FILE_SIZE, ObjectId};
 use crate::{RunId, SheafError, Status};
 
 /// The number of a draft's first revision.
@@ -556,6 +556,21 @@ impl File {
         self.draft
             .as_ref()
             .is_some_and(|record| record.base == DraftBase::default() || record.base.is_deleted)
+    }
+
+    /// Follows the job's removal of the file, which outdates any other draft by itself.
+    pub fn end_if_new(&mut self) {
+        if self.is_draft_of_new_file() {
+            *self = Self::default();
+        }
+    }
+
+    /// Follows the job's deletion of the file, whose checkpoints stay for now. No open can commit this draft then.
+    pub fn outdate(&mut self) {
+        self.end_if_new();
+        // Calls count from 1, so no checkpoint has this attempt.
+        let nobodys = AttemptId { run: RunId(0), call: Call(0) };
+        self.draft.iter_mut().for_each(|record| record.base.attempt = Some(nobodys));
     }
 
     /// Whether this is a draft of a new file that began empty, and has not been synced.

@@ -17,6 +17,7 @@
 //! | `V` | a checkpoint's list of arrays and attributes | `arrays` |
 //! | `F`, `O`, `R`, `J`, `D`, `H`, `L` | the catalog's records | `catalog` |
 //! | `Y` | one of those, with a checksum | [`checked`] |
+//! | `K` | the mark of a checkpoint in a folder | `catalog` |
 //! | `N` | the description of a checkpoint in a folder | [`folder`] |
 //! | `S`, `T`, `C` | a server's stamp, an object's trailer, and its copy of the catalog | [`server`] |
 

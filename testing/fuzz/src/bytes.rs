@@ -122,6 +122,7 @@ const STORED: &[fn(&[u8])] = &[
     stored::<catalog_log::LogEntry>,
     stored::<sheaf_format::server::CopyRecord>,
     stored::<sheaf_core::folder::Description>,
+    stored::<sheaf_core::provisional::Mark>,
     stored::<records::Rendezvous>,
     stored::<records::Run>,
     stored::<records::OpenAttempt>,

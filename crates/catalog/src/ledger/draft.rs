@@ -352,18 +352,20 @@ impl Ledger {
         .await
     }
 
-    /// Ends a draft if it `is_doomed`, and says whether it has.
-    pub async fn end_draft(
+    /// Applies a `rule` for a file's deletion to its draft, and says whether that has changed anything.
+    pub async fn doom_draft(
         &self,
         draft: RunId,
-        is_doomed: fn(&File) -> bool,
+        rule: fn(&mut File),
     ) -> Result<bool, CatalogError> {
         self.try_change(&[key_of(draft).into()], |transaction| {
-            let ends = is_doomed(&record_of(transaction, draft)?);
-            if ends {
-                transaction.put_file(&FileName::of_draft(draft), &File::default());
+            let found = record_of(transaction, draft)?;
+            let mut record = found.clone();
+            rule(&mut record);
+            if record != found {
+                transaction.put_file(&FileName::of_draft(draft), &record);
             }
-            Ok(ends)
+            Ok(record != found)
         })
         .await
     }

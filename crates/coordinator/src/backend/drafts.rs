@@ -142,12 +142,12 @@ pub trait Drafts: Send + Sync {
         file: &FileName,
     ) -> Result<(), SheafError>;
 
-    /// Ends a draft if it `is_doomed`, and says whether it has.
-    async fn end_draft(
+    /// Applies a `rule` for a file's deletion to its draft, and says whether that has changed anything.
+    async fn doom_draft(
         &self,
         context: &Context,
         draft: RunId,
-        is_doomed: for<'a> fn(&'a File) -> bool,
+        rule: for<'a> fn(&'a mut File),
     ) -> Result<bool, SheafError>;
 
     /// Frees the drafts that dead jobs have left of a `file` which has been removed.

@@ -62,8 +62,7 @@ impl StoreClient {
         self.note_deletion(job, file).await?;
         let context = self.context.for_job();
         // The draft comes first. Otherwise it could be committed between the two, and stay.
-        let had_draft =
-            context.backend.end_draft(&context, job.id, File::is_draft_of_new_file).await?;
+        let had_draft = context.backend.doom_draft(&context, job.id, File::end_if_new).await?;
         match context.backend.remove(&context, file, None, None).await {
             Err(missing) if missing.status == Status::NotCommitted && had_draft => Ok(()),
             removed => removed,

@@ -36,8 +36,7 @@ impl StoreClient {
         self.note_deletion(job, file).await?;
         let context = self.context.for_job();
         // The draft comes first. Otherwise it could be committed between the two, and stay in sight.
-        let had_draft =
-            context.backend.end_draft(&context, job.id, |it| it.draft.is_some()).await?;
+        let had_draft = context.backend.doom_draft(&context, job.id, File::outdate).await?;
         let hide = async {
             match self.marked_newest(file).await?.filter(|kept| kept.deleter() != Some(job.id)) {
                 Some(kept) => self.mark(file, &kept, Mark::DeletedBy(job.id)).await,

@@ -3,6 +3,10 @@ use proptest::prelude::*;
 
 use super::Verdict::{Emptied, ProvisionalAfterWhole as Begins, StillProvisional as GoesOn, Whole};
 use super::*;
+use crate::RunId;
+use crate::draft::DraftBase;
+use crate::records::KeptCheckpoint;
+use crate::testing::checkpoint;
 
 fn writing(ranges: impl IntoIterator<Item = (u64, u64)>) -> Edits {
     let ranges = ranges.into_iter().map(|(start, end)| ByteRange::new(start, end));
@@ -101,4 +105,30 @@ proptest! {
             }
         }
     }
+}
+
+/// The draft of a job whose closes have committed checkpoints 6 and 7, and which has leaked a handle.
+fn after_two_closes() -> (DraftSave, DraftBase) {
+    let draft = DraftSave { save: Some(Save::of_size(Phase::Whole, 30)), ..DraftSave::default() };
+    (draft, DraftBase::after(&KeptCheckpoint { replaces: 1, ..checkpoint(7, &[]) }))
+}
+
+#[test]
+fn a_leaked_handle_does_not_let_a_part_of_a_save_replace_the_whole_one() {
+    for edits in [field(0), Edits { cut: Some(0), ..field(0) }] {
+        let (mut draft, base) = after_two_closes();
+        assert_eq!(draft.replaces(base), 2);
+        draft.count(RunId(1), Some(&edits), 30, base);
+        assert_eq!(draft.replaces(base), 0);
+    }
+}
+
+#[test]
+fn a_close_that_is_tried_again_counts_once() {
+    let (mut draft, base) = after_two_closes();
+    for (member, number) in [(1, 0), (2, 1), (3, 2), (3, 2)] {
+        draft.count(RunId(member), Some(&field(number)), 30, base);
+    }
+    assert_eq!(draft.provisional_closes(), 0);
+    assert!(draft.is_uncommitted, "another member may have committed its bytes as provisional");
 }

@@ -8,11 +8,13 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use sheaf_core::catalog_log::{Changes, Head, History, LogEntry, LogPosition, Policy};
+use sheaf_core::draft::{DraftBase, DraftRecord};
 use sheaf_core::expiry::Pin;
 use sheaf_core::folder::{DirIdentity, Format, Place};
+use sheaf_core::provisional::{DraftSave, Mark, Phase, Save, Tally, Written};
 use sheaf_core::records::{MaintenanceOwner, Numbers, Purpose, Rendezvous};
 use sheaf_core::roster::Roster;
-use sheaf_core::{Boot, Checkpoint, Report, RunId, ServerId, Status};
+use sheaf_core::{Boot, ByteRange, Checkpoint, Report, RunId, ServerId, Status};
 use sheaf_format::folder::{from_file, to_file};
 use sheaf_format::server::{CopyRecord, Stamp, Trailer, record};
 use sheaf_format::{FormatError, Stored};
@@ -93,6 +95,34 @@ impl Golden {
     }
 
     /// Only a pin, or what it has left of the order of the numbers, keeps earlier readers out.
+    fn check_provisional_saves(&mut self) {
+        let mut file = samples::file();
+        let attempt = file.checkpoints[0].attempt;
+        let marks = [
+            ("settled", Mark::Settled),
+            ("deleted", Mark::DeletedBy(RunId(7))),
+            ("newer", Mark::NewerThan(Some(attempt))),
+            ("newer-than-nothing", Mark::NewerThan(None)),
+        ];
+        marks.into_iter().for_each(|(name, mark)| self.check(&format!("mark-{name}"), mark));
+        let save = Save {
+            phase: Phase::Rewriting,
+            previous: ByteRange::new(0, 300).into(),
+            rewritten: Written::new([ByteRange::new(5, 9)], Tally { sum: 77, bytes: 8, end: 200 }),
+            began_empty: true,
+            may_be_mixed: true,
+            closes: 2,
+        };
+        file.checkpoints[0].save = Some(Box::new(save.clone()));
+        file.checkpoints[0].mark = Some(Mark::Settled);
+        let keeps = Some(Checkpoint(40));
+        let save =
+            DraftSave { save: Some(save), keeps, counted: vec![RunId(9)], is_uncommitted: true };
+        let base = DraftBase { is_deleted: true, ..DraftBase::default() };
+        file.draft = Some(DraftRecord { base, save, ..DraftRecord::default() });
+        self.check("file-provisional", file);
+    }
+
     fn check_pins(&mut self) {
         let dir = |inode| DirIdentity { inode, born: 1_800_000_000_123_456_789 };
         let mut description = samples::description();
@@ -301,6 +331,7 @@ fn every_golden_file_is_read_and_written_as_it_always_was() {
     golden.check_folder();
     golden.check_lists_and_blocks();
     golden.check_pins();
+    golden.check_provisional_saves();
     golden.check_server_files();
 
     let files = fs::read_dir(folder("0.3")).unwrap();

@@ -594,24 +594,21 @@ impl Drafts for InFolder {
         Some(self.folder.voucher(dir, id))
     }
 
-    async fn end_draft(
+    async fn doom_draft(
         &self,
         context: &Context,
         draft: RunId,
-        is_doomed: for<'a> fn(&'a File) -> bool,
+        rule: for<'a> fn(&'a mut File),
     ) -> Result<bool, SheafError> {
-        let rule = |record: &mut File| {
-            if is_doomed(record) {
-                *record = File::default();
-            }
-            Ok(())
-        };
-        let found = retrying(context, || self.folder.draft(draft)).await?;
-        let Some(found) = found.filter(|found| is_doomed(&found.record)) else {
+        let Some(found) = retrying(context, || self.folder.draft(draft)).await? else {
             return Ok(false);
         };
-        retrying(context, || found.update(rule)).await?;
-        Ok(true)
+        let apply = |record: &mut File| {
+            rule(record);
+            Ok(())
+        };
+        let changed = retrying(context, || found.update(apply)).await?;
+        Ok(changed.map(|it| it.record).unwrap_or_default() != found.record)
     }
 
     async fn free_dead_drafts(&self, context: &Context, file: &FileName) -> Result<(), SheafError> {

@@ -256,13 +256,13 @@ impl Drafts for OnServers {
         None
     }
 
-    async fn end_draft(
+    async fn doom_draft(
         &self,
         context: &Context,
         draft: RunId,
-        is_doomed: for<'a> fn(&'a File) -> bool,
+        rule: for<'a> fn(&'a mut File),
     ) -> Result<bool, SheafError> {
-        context.retry_catalog(|| context.ledger.end_draft(draft, is_doomed)).await
+        context.retry_catalog(|| context.ledger.doom_draft(draft, rule)).await
     }
 
     /// Maintenance does that as soon as their leases lapse.
