@@ -93,7 +93,7 @@ int core_open(struct comm comm, const char *path, struct mode mode, struct core_
 int core_close(struct core_file *file, bool leaves_commit_to_another, bool *has_committed);
 int core_finalize(struct core_file *file, bool *has_committed);
 /* A close that fails if it has anything to commit, and saves that as the file NAME.incomplete. */
-int core_close_unfinished(struct core_file *file);
+int core_close_unfinished(struct core_file *file, bool passes_for_saved);
 /* Makes the close fail on all ranks, if it has anything to commit. It is not collective. */
 void core_abandon(struct core_file *file);
 /* A close that succeeds and commits nothing. Nor can the job's other handles commit the draft afterwards. */

@@ -387,7 +387,7 @@ EXPORT(File_close, (MPI_File *handle)) {
     enum hdf5_close hdf5_close = is_open(file) ? judge_hdf5_close(file) : FINISHED;
     bool is_refused = is_open(file) && is_refused_by_hdf5(file);
     set_link(file->handle, &file->next);
-    file->is_unfinished = hdf5_close != FINISHED;
+    file->is_unfinished = file->passes_for_saved = hdf5_close != FINISHED;
     enum abort by_pnetcdf = is_open(file) ? judge_pnetcdf_abort(file) : NO_ABORT;
     enum abort by_netcdf = is_open(file) ? judge_netcdf_abort(file) : NO_ABORT;
     file->is_aborted = by_pnetcdf == EARLY_ABORT || by_netcdf == EARLY_ABORT || is_refused;

@@ -281,7 +281,7 @@ static int end_path(struct file *file, enum ending ending) {
     end_watch(&file->watch);
     path_free_alarm(file->watch.alarm);
     path_free_view(file->view.layout);
-    if (file->is_unfinished) path_leave_unfinished(file->path);
+    if (file->passes_for_saved) path_leave_unfinished(file->path);
     /* A program that has not waited for a nonblocking write may have closed the file under it. */
     bool is_unfinished = file->watch.running > 0 || file->watch.untold > 0;
     path_after(file->path, false, file->watch.has_failed || is_unfinished);

@@ -117,6 +117,8 @@ struct file {
     _Atomic bool has_tried_to_sync;
     /* Whether its close is to fail, and to leave what was written in sight. */
     bool is_unfinished;
+    /* Whether the program may take that save for made all the same, since it has not aborted it. */
+    bool passes_for_saved;
     /* Whether its close must fail for a read. The calls before go on, since PnetCDF's ranks would part ways. */
     _Atomic bool has_lost_read;
     /* Whether its close is to commit nothing, and succeed. */

@@ -108,7 +108,7 @@ static void free_handles(struct file *file, bool has_committed) {
 int close_stored(struct file *file, bool is_one_of_several) {
     bool has_committed = false;
     int outcome = file->is_aborted      ? core_abort(file->core)
-                  : file->is_unfinished ? core_close_unfinished(file->core)
+                  : file->is_unfinished ? core_close_unfinished(file->core, file->passes_for_saved)
                                         : core_close(file->core, is_one_of_several, &has_committed);
     free_handles(file, has_committed);
     return conclude_and_close(file->handle, mpi_class(outcome));

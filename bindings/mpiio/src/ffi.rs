@@ -111,7 +111,10 @@ extern "C" fn core_close(
 }
 
 #[c_function]
-extern "C" fn core_close_unfinished(file: Box<Handle>) -> c_int {
+extern "C" fn core_close_unfinished(file: Box<Handle>, passes_for_saved: bool) -> c_int {
+    if !passes_for_saved {
+        file.state.lock().note_abort();
+    }
     guarded(|| file.close(Closing::Unfinished).map(drop))
 }
 

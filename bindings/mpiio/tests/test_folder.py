@@ -29,7 +29,7 @@ class FlatClients(Rig):
     def write(self, letter, start, length):
         """What the close gave, and what the layer said."""
         writer = ["./client", "sheaf:state", letter, start, length]
-        job = self.launch("mpich", 2, "env", "SHEAF_LOG=warn", *writer)
+        job = self.launch("mpich", 2, "env", "SHEAF_LOG=warn", "SHEAF_UPDATES=state", *writer)
         output, errors = job.communicate(timeout=TIMEOUT)
         return set(output.split()), errors
 

@@ -63,7 +63,9 @@ class Handles(Rig):
         for ranks in SECOND_HANDLES:
             with self.subTest(ranks):
                 self.kill_when_done(self.launch("mpich", 4, self.client, "removed", ranks, "sheaf:f"))
-                self.assertEqual(self.checkpoints(), {})
+                # The job was killed, so its delete has only hidden the checkpoint that the first close made.
+                self.assertEqual(self.checkpoints(), {"f": [1]})
+                self.sheaf("rm", "f")
 
     def test_a_handle_that_can_never_commit_does_not_harm_later_opens(self):
         for ranks in SECOND_HANDLES:

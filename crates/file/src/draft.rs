@@ -73,6 +73,7 @@ pub struct OpenDraft {
     source: Option<Source>,
     /// Calls through handles that have outlasted the open fail.
     has_ended: bool,
+    pub is_aborted: bool,
 }
 
 /// Whether `runs` are too many and too short for a rank to store or fetch by itself.
@@ -157,6 +158,7 @@ impl OpenDraft {
             ahead: ReadAhead::default(),
             source: None,
             has_ended: false,
+            is_aborted: false,
         }
     }
 

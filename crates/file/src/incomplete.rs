@@ -57,6 +57,9 @@ pub fn save(comm: Comm, source: &OpenDraft) -> Result<FileName> {
     let name = comm.agree(name_for(&source.name))?;
     comm.lead(|| -> Result<()> {
         save_among_rivals(source, &name)?;
+        if source.is_aborted {
+            return Ok(());
+        }
         // If the real file's newest is damaged, reading it fails anyway.
         let real = newest_attempt(&source.name).unwrap_or_default();
         endings::remember(&name, Undecided::Unfinished(real));

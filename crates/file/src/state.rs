@@ -365,6 +365,11 @@ impl FileState {
         self.move_writes(|draft| draft.sync(comm)).inspect(|()| self.note_synced())
     }
 
+    /// Notes that the program has given its save up, and so expects a restart to read the one before.
+    pub fn note_abort(&mut self) {
+        self.draft.is_aborted = true;
+    }
+
     /// Takes this process's changes for unsynced, since the program has not asked for the syncs so far.
     pub fn discount_syncs(&mut self) {
         self.is_unsynced = true;

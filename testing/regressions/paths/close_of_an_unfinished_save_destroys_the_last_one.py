@@ -41,7 +41,7 @@ for make in [lambda: folder(rst=b"o" * 16), linked]:
         require(not Mpi("mpich", 5, where, [client, failing]).wait(200).hung, "the job hung")
         expect(f"rank {failing} exits with 1", where, "a5o11", replaced)
     where = make()
-    Mpi("mpich", 2, where, f"{SAVE} {SAVE.replace(',a,', ',b,')} barrier crash").wait(200)
+    Mpi("mpich", 2, where, f"{SAVE} {SAVE.replace(',a,', ',b,')} barrier crash", SHEAF_UPDATES="rst").wait(200)
     expect("a crash after two saves", where, "b4o12", ["a4o12"])
     for mode, replaced in [("r", ["a4o12"]), ("w", [])]:
         require(Mpi("mpich", 1, where, f"open,0,world,{mode},rst close,0").wait(200).is_clean, "the restart failed")

@@ -12,7 +12,7 @@ def restart(prefix):
     saves = Run(program, prefix)
     saves.job(1, "create a b close")
     saves.job(2, "create a" if os.environ.get("CONTROL") else "create a reopen")
-    return saves.job(0, "show close").out().strip()
+    return saves.last_whole("show close")
 
 
 judge({route: restart(prefix) for route, prefix in ROUTES.items()})

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Row 254. A model empties its restart file by MPI_File_delete, and dies before the next commit. The restart must be refused,
 and its advice must bring the last save back. The bytes must go at the next commit, or when the job ends well."""
-from saving import *
+from saving import judge, whole
 
 
 def story(new_model):

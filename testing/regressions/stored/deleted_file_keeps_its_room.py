@@ -1,6 +1,10 @@
 #!/usr/bin/python3
 """Row 254. A model deletes its restart file to make room for the next, on a disk that holds only one. The save must succeed."""
-from saving import *
+import tempfile
+from pathlib import Path
+
+from saving import judge, whole
+from steps import SCRATCH, attempt, require_root, run
 
 PART = 4 << 20
 

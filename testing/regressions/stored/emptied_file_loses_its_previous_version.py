@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Row 253. A model empties its file, writes one field, and closes it, which looks like a whole save. The previous version
 must be kept after a crash, and also once the model has opened the file again for another field."""
-from saving import *
+from saving import judge, whole
 
 
 def story(new_model):

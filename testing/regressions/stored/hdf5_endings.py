@@ -41,6 +41,14 @@ class Run:
             require(job.ends(), f"{steps} did not end: {job.err()[-300:]}")
             return job
 
+    def last_whole(self, steps="show finalize", restart=None):
+        """What a `restart` with these steps reads. If it is refused for a newer unfinished file, this first removes that."""
+        restart = restart or self.job(0, steps)
+        if named := re.search(r"has ended well without .*(?:`sheaf rm (\S+)`|remove '(\S+)')", restart.err()):
+            self.store.sheaf("rm", named[1]) if named[1] else os.unlink(named[2])
+            restart = self.job(0, steps)
+        return restart.out().strip()
+
     def stored_bytes(self, suffix=""):
         """The newest checkpoint of the file whose name has this `suffix`, or nothing."""
         out = self.dir / new_name(8)
@@ -50,7 +58,8 @@ class Run:
         """What a restart reads after these steps with the value 2, and what is in the unfinished file that it names."""
         said = self.job(2, steps).err()
         restart = self.job(0, "show finalize")
-        named = re.search(r"\S+\.incomplete|\S*sheaf-incomplete/\S+", restart.err())
+        named = re.search(r"\S+\.incomplete|[^\s']*sheaf-incomplete/[^\s']+", restart.err())
         if bool(named) != ("is not committed" in said):
             return f"only one of the job and the restart says so: {said[-300:]} {restart.err()[-300:]}"
-        return restart.out().strip(), named and self.job(0, "show finalize", named[0]).out().strip()
+        unfinished = named and self.job(0, "show finalize", named[0]).out().strip()
+        return self.last_whole(restart=restart), unfinished

@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Row 255. A model writes a whole HDF5 save, leaves the close to HDF5, and exits with 0. The restart must be refused and
 name the unfinished file, also if there is no older one, until the file has been saved anew."""
-from hdf5_endings import *
+from hdf5_endings import Run
+from steps import Cluster, hdf5_program, require, verdict
 
 program, found = hdf5_program("hdf5_last_steps.c"), {}
 with Cluster(servers=4, aggregators=1) as cluster:

@@ -28,7 +28,7 @@ def mistake(case):
     for value, steps in (1, "create enddef a b close"), (2, f"create {ending}"):
         job = saves.job(value, steps)
         require(job.process.returncode == 0, f"{library} {steps} went wrong: {job.err()[-300:]}")
-    found = saves.job(0, "show close").out().strip()
+    found = saves.last_whole("show close")
     return found != due and f"{library} {prefix} {ending}: {found}"
 
 

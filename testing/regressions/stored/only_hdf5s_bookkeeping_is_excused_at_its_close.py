@@ -21,7 +21,7 @@ def mistake(case):
     saves = Run(program, prefix)
     saves.job(1, f"{settings} create a b close finalize")
     saves.job(2, f"{settings} {ending}")
-    found = saves.job(0, "show finalize").out().strip()
+    found = saves.last_whole()
     return found != ENDINGS[ending] and f"{prefix} {settings} {ending}: {found}"
 
 

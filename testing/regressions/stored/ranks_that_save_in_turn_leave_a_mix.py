@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Row 250. Each rank opens a new file by itself, in turn, for two saves, and the job dies after a later close each time.
 The first close of the second save rewrites all that the very first has written, and must not pass for a whole save."""
-from saving import *
+from saving import judge, whole
 
 
 def story(new_model):

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Row 250. A model opens and closes its restart file once for each field, and dies after each close in turn. The restart
 must be refused until the save is whole, and its advice must lead to the last whole save, even if only one is to be kept."""
-from saving import *
+from saving import NOTICE, judge, whole
 
 
 def story(new_model):

@@ -1,8 +1,12 @@
 """Runs saver.c on each route by which MPI-IO reaches Sheaf."""
+import os
+import re
 import shlex
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from steps import *
+from steps import HERE, SCRATCH, Cluster, Folder, Launch, compiled, new_name, require, run, verdict
 
 PROGRAM = compiled(HERE / "saver.c", cc="mpicc.mpich")
 ROUTES = ("segments", "flat", "servers", "ordinary", "in place")

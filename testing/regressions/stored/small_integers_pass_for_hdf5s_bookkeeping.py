@@ -12,7 +12,7 @@ def restart(prefix):
     saves = Run(program, prefix)
     saves.job(1, "create a b close finalize")
     saves.job(21 if os.environ.get("CONTROL") else 20, "open later exit0 a finalize")
-    return saves.job(0, "show finalize").out().strip()
+    return saves.last_whole()
 
 
 judge({route: restart(prefix) for route, prefix in ROUTES.items()})
