@@ -66,6 +66,8 @@ Older entries use words that the code has since dropped:
 | entry | decision |
 | --- | --- |
 | [going-back](going-back.md) | On servers, going back is one swap that takes effect once, however often it is tried |
+| [never-back-in-time](never-back-in-time.md) | A partial save refuses an older base, the newest checkpoint needs a quorum, and recoveries are ordered |
+| [checksums-under-encryption](checksums-under-encryption.md) | Bulk data has its sender's checksum on every hop between machines, and the old key `encrypt` is ignored |
 | [refusing](refusing.md) | A call has one clock for lack of servers, and only progress stops it |
 | [refusal-clock](refusal-clock.md) | A call is refused once it has lacked what it needs for a set time. It replaces that clock |
 | [one-deadline](one-deadline.md) | Every sign of a lack counts towards one deadline, which bounds the sum of all waits |
@@ -114,6 +116,7 @@ Older entries use words that the code has since dropped:
 | entry | decision |
 | --- | --- |
 | [arrays](arrays.md) | The list of a checkpoint's arrays is stored beside its manifest |
+| [fills-and-maps](fills-and-maps.md) | A fill value is a layer of the manifest, and a map is a kind of block |
 | [fortran-copies](fortran-copies.md) | Fortran copies within `add_fields` and lends within the call, and probes no heap |
 | [coupled-models](coupled-models.md) | Each rank guesses where the arrays lie, and the root saves only if all have guessed right |
 | [file-names](file-names.md) | One file has one name, and a staged restart is never taken for nothing |
@@ -130,6 +133,9 @@ Older entries use words that the code has since dropped:
 | [hdf5-claims](hdf5-claims.md) | Claims at rank 0, and recalls, replace the interception of messages |
 | [mpiio-against-romio](mpiio-against-romio.md) | Ordinary paths and stored files beside ROMIO, with the targets that were met and missed |
 | [job-names](job-names.md) | A job's name is random, and agreed through MPI with no collective call that could hang |
+| [srun](srun.md) | Under `srun` the step names the job, and the order of launchers is fixed, not read from ancestors |
+| [should-stop](should-stop.md) | Ranks agree on stopping by a poll that no catalog records |
+| [versions](versions.md) | A version has the commit and a digest of the sources, and only the topmost crates know it |
 | [mount](mount.md) | `sheaf mount` reads ahead in blocks, and each open file holds its checkpoint |
 | [local-cluster](local-cluster.md) | `sheaf up` has no supervisor, and keeps all that it knows in the cluster's folder |
 | [installing](installing.md) | The library is linked again for its SONAME, and the wheel has the command |

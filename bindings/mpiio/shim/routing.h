@@ -31,6 +31,7 @@ struct path_request {
     uint64_t job;
     bool is_whole_job, writes, creates, is_exclusive, deletes, is_written_by_mpi, is_opened_again;
     bool is_update, may_restart;
+    bool needs_short_path;
     enum clobber clobber;
 };
 
@@ -76,6 +77,8 @@ void path_free_view(struct path_layout *view);
 /* Each follows a write. Without a `view`, its bytes are not known. */
 void path_count_bytes(struct path_handle *handle, uint64_t start, uint64_t length);
 void path_count_in_view(struct path_handle *handle, const struct path_layout *view, int64_t offset, uint64_t length);
+/* Has a close that fails for a lost write give MPI_ERR_NO_SPACE. */
+void path_note_lack_of_room(struct path_handle *handle);
 void path_after_resize(struct path_handle *handle, struct comm ranks, bool is_empty);
 bool path_begin_close(struct path_handle *handle, struct comm ranks, enum ending ending);
 /* An alarm tells the job's other handles that the draft lacks a write. Unlike the handle, it may be

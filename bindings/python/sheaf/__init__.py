@@ -24,7 +24,11 @@ from ._errors import (
 )
 from ._file import File
 from ._job import Checkpoint, Cluster, Job, Saving
+from ._map import Map
 from ._metadata import Attrs
+from ._native import version as _version
+
+__version__: str = _version()
 
 __all__ = [
     "Arrays",
@@ -39,6 +43,7 @@ __all__ = [
     "File",
     "Invalid",
     "Job",
+    "Map",
     "NoMemory",
     "NoSpace",
     "NotCommitted",

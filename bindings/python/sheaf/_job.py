@@ -18,9 +18,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _native
-from ._arrays import Arrays, Order, Stored, describe, describe_metadata
+from ._arrays import Arrays, Stored, describe, describe_metadata
 from ._errors import Error, Expired, Invalid, NotCommitted
 from ._metadata import Attrs, numpy_attrs
+from ._staging import Order
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -165,7 +166,7 @@ class Job:
     def saving(self) -> Saving | None:
         """The save in the background that began last."""
         last = self._job.saving()
-        return last and Saving(last)
+        return None if last is None else Saving(last)
 
     def find(self, file: str, checkpoint: int | None = None) -> Checkpoint:
         """A checkpoint, or the newest, and what it holds."""
@@ -175,7 +176,11 @@ class Job:
         """Fills arrays from a checkpoint, or from the newest, and gives its number."""
 
         def fill(found: Checkpoint) -> int:
-            return self._job.load(found._pinned, describe(arrays, found.arrays))
+            blocks = describe(arrays, found.arrays)
+            number = self._job.load(found._pinned, blocks)
+            for block in blocks:
+                block.staged.hand_back()
+            return number
 
         return self._with_found(file, checkpoint, fill)
 
@@ -207,6 +212,25 @@ class Job:
     def read(self, checkpoint: Checkpoint, pieces: Pieces, buffer: "WriteableBuffer") -> None:
         """Reads (offset, length) pieces of a checkpoint from `find`, back to back into `buffer`."""
         self._together(lambda: self._job.read(checkpoint._pinned, pieces, as_bytes(buffer)))
+
+    def should_stop(self, flag: object = False) -> bool:
+        """Whether to save and end now. All ranks ask, and get the same answer.
+
+        That is so if any rank's `flag` is true, or if the time until the deadline allows only one
+        more save and one more gap between these calls. It does not wait for a save in the background.
+        """
+        before = self._job.polls
+        try:
+            return self._job.should_stop(bool(flag))
+        except BaseException as error:
+            if self._job.polls == before:
+                try:
+                    self._job.refuse_should_stop(_refusal(error)[0])
+                except Error:
+                    # Ctrl-C, or an exit, comes out as itself.
+                    if isinstance(error, Exception):
+                        raise
+            raise
 
     def leave(self) -> None:
         """Leaves the job, once any save in the background has ended.

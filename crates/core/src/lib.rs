@@ -4,6 +4,7 @@
 
 pub mod ancestry;
 pub mod arrays;
+pub mod aside_mark;
 pub mod band;
 pub mod catalog_log;
 pub mod cluster;
@@ -20,6 +21,7 @@ pub mod etcd_start;
 pub mod expiry;
 pub mod extents;
 pub mod file_errors;
+pub mod fills;
 pub mod fingerprint;
 pub mod folder;
 pub mod hedge;
@@ -33,6 +35,7 @@ pub mod memory;
 pub mod message;
 pub mod numbers;
 pub mod open_file;
+pub mod overlap;
 pub mod placement;
 pub mod plan;
 pub mod provisional;

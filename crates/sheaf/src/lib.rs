@@ -30,7 +30,6 @@ mod copies;
 pub mod drafts;
 mod exiting;
 mod ffi;
-mod fills;
 mod job;
 mod last_error;
 mod launcher;
@@ -40,25 +39,29 @@ mod loan;
 mod log;
 mod member;
 mod memory;
+mod pace;
 mod paging;
 mod permits;
 mod pinned;
 mod settings;
 mod unwind;
 mod view;
+mod voter;
 mod worker;
 
 pub use arguments::CallArguments;
 pub use background::{Buffers, Saving};
-pub use blocks::ensure_room_for_blocks;
+pub use blocks::{ensure_room_for_blocks, new_map};
 pub use job::Job;
+#[doc(hidden)]
+pub use launcher::{SrunProgram, note_of_outer_launchers};
 pub use log::log_to_stderr;
 pub use member::{Member, list_with_room_for};
 pub use memory::{RankMemory, Source, Span};
 pub use pinned::Pinned;
 pub use settings::Settings;
 pub use sheaf_core::arrays::{
-    Array, ArrayMetadata, Attributes, Block, Contents, Element, Metadata, Order, Value,
+    Array, ArrayMetadata, Attributes, Block, Contents, Element, Map, Metadata, Order, Value,
 };
 pub use sheaf_core::encoded::Compression;
 pub use sheaf_core::folder::{FolderOptions, Format};

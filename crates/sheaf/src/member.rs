@@ -31,6 +31,7 @@ use crate::leader_names::LeaderNames;
 use crate::loan::{Lender, copy_overlaps};
 use crate::log::warn_of_short_lease;
 use crate::paging::{Pages, receive_outcome};
+use crate::voter::Voter;
 use crate::worker::Worker;
 use crate::{CallArguments, RankMemory, Settings, Source};
 
@@ -116,7 +117,8 @@ impl Member {
         };
         let ticket = member.context.host.random();
         let mistake = mistake.or_else(|| settings.differ_from_leaders(&file_settings));
-        let arrival = Arrive { rank, ticket, size, node_ranks: 1, mistake };
+        let slurm_step = settings.slurm_step.clone();
+        let arrival = Arrive { rank, ticket, size, node_ranks: 1, slurm_step, mistake };
         let joined = match member.link.call(&arrival).await {
             Ok(false) => {
                 let job = &settings.job;
@@ -132,6 +134,11 @@ impl Member {
                 Err(error)
             }
         }
+    }
+
+    /// This rank's part in polls. Take it once.
+    pub(crate) fn voter(&self) -> Voter {
+        Voter::new(self.rank, self.link.clone())
     }
 
     /// The attempt that the next call will be.
@@ -225,7 +232,13 @@ impl Member {
                         BadPiece::NoMemory(_) => Status::NoMemory,
                         _ => Status::Invalid,
                     };
-                    status.because(format!("rank {}'s {bad}", self.rank))
+                    let error = status.because(format!("rank {}'s {bad}", self.rank));
+                    match (arguments, bad) {
+                        (CallArguments::SaveArrays { arrays, .. }, BadPiece::Overlap(piece, _)) => {
+                            arrays.name_shared_cell(error, piece.start)
+                        }
+                        _ => error,
+                    }
                 })?;
                 self.send_list(&table).await.map_err(|error| {
                     error.needed_for(&format!("the leader's copy of rank {}'s pieces", self.rank))

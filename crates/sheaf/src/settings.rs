@@ -4,7 +4,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use sheaf_core::encoded::Compression;
 use sheaf_core::plan::Domains;
@@ -35,6 +35,8 @@ pub struct Settings {
     pub silence: Duration,
     /// `SHEAF_LATENESS`, in seconds: how long the others wait for a rank that is alive.
     pub lateness: Duration,
+    /// `SHEAF_DEADLINE`, or else `SLURM_JOB_END_TIME`: when the job will be ended.
+    pub deadline: Option<SystemTime>,
     /// `SHEAF_DOMAINS`: how a call is split among aggregators. Rank zero decides.
     pub domains: Domains,
     /// `SHEAF_COMPRESS`: whether saves are compressed. Rank zero decides.
@@ -47,6 +49,8 @@ pub struct Settings {
     pub shared_windows: bool,
     /// `SHEAF_INTERFACE`: the network on which a node's leader listens. By default it chooses.
     pub interface: Option<Interface>,
+    /// The step of Slurm's that it is in, if all ranks of the job must be in one.
+    pub slurm_step: Option<String>,
     /// What was wrong with a variable, whose default stands here. The join then fails on all ranks.
     pub mistake: Option<SheafError>,
 }
@@ -88,11 +92,13 @@ impl Settings {
             node: host_name(),
             silence: timeouts::DEFAULT_SILENCE,
             lateness: timeouts::DEFAULT_LATENESS,
+            deadline: None,
             domains: Domains::default(),
             compression: Compression::default(),
             memory_group: None,
             shared_windows: true,
             interface: None,
+            slurm_step: None,
             mistake: None,
         }
     }
@@ -131,11 +137,12 @@ impl Settings {
             return Err(invalid("a part of a job needs a name".into()));
         }
         let launcher = (!name.starts_with('/')).then(|| JobLauncher::detect(variable));
-        launcher.iter().try_for_each(JobLauncher::require_known_order)?;
+        launcher.iter().try_for_each(JobLauncher::require_one_numbering)?;
         launcher.iter().try_for_each(|launcher| launcher.require_named_launch(size))?;
+        let slurm_step = launcher.as_ref().and_then(JobLauncher::common_step);
         let run = launcher.and_then(|launcher| launcher.run());
         let job = run.map_or_else(|| name.to_owned(), |run| format!("{run}/{name}"));
-        Self::with_variables(variable, &job, rank, size)
+        Ok(Self { slurm_step, ..Self::with_variables(variable, &job, rank, size)? })
     }
 
     pub(crate) fn from_variables(variable: Lookup) -> Result<Self, SheafError> {
@@ -153,7 +160,8 @@ impl Settings {
             job if is_serial => random_name(job.as_deref().unwrap_or("alone")),
             job => job.ok_or_else(|| launcher.missing("SHEAF_JOB"))?,
         };
-        Self::with_variables(variable, &job, rank, size)
+        let slurm_step = launcher.common_step();
+        Ok(Self { slurm_step, ..Self::with_variables(variable, &job, rank, size)? })
     }
 
     fn with_variables(
@@ -194,6 +202,7 @@ impl Settings {
             node: variables::text(variable, "SHEAF_NODE").unwrap_or(self.node),
             silence: unless_wrong(silence, &mut mistake).unwrap_or(self.silence),
             lateness: unless_wrong(lateness, &mut mistake).unwrap_or(self.lateness),
+            deadline: unless_wrong(deadline(variable), &mut mistake),
             domains: unless_wrong(domains, &mut mistake).unwrap_or(self.domains),
             compression: unless_wrong(compression, &mut mistake).unwrap_or_default(),
             shared_windows: unless_wrong(shared_windows, &mut mistake).unwrap_or(true),
@@ -252,6 +261,20 @@ impl Settings {
         }
         Ok(())
     }
+}
+
+fn deadline(variable: Lookup) -> Result<Option<SystemTime>, SheafError> {
+    /// Slurm has zero for none. A larger number is in milliseconds.
+    const UNIX_SECONDS: std::ops::Range<f64> = 1.0..1e11;
+    let moment = |text: &str| {
+        let seconds = text.parse().ok().filter(|seconds| UNIX_SECONDS.contains(seconds))?;
+        Some(SystemTime::UNIX_EPOCH + Duration::from_secs_f64(seconds))
+    };
+    let Some(typed) = variables::text(variable, "SHEAF_DEADLINE") else {
+        return Ok(variables::text(variable, "SLURM_JOB_END_TIME").as_deref().and_then(moment));
+    };
+    let expected = "expected Unix seconds, such as $(date -d '+2 hours' +%s)";
+    moment(&typed).map(Some).ok_or_else(|| invalid(format!("SHEAF_DEADLINE={typed}: {expected}")))
 }
 
 /// The value of a variable that is set, and right. Keeps the first `mistake`.
@@ -324,7 +347,7 @@ mod tests {
             "MPIRUN_ID=9 MV2_COMM_WORLD_RANK=1 MV2_COMM_WORLD_SIZE=2 PMI_PORT=h:1",
             "PMIX_NAMESPACE=p PMIX_RANK=1 SHEAF_SIZE=2",
             "RANK=1 WORLD_SIZE=2 SHEAF_JOB=j",
-            "SLURM_PROCID=1 SLURM_STEP_ID=0 SLURM_STEP_NUM_TASKS=2 RANK=0 WORLD_SIZE=4",
+            "SLURM_PROCID=1 SLURM_STEP_ID=0 SLURM_STEP_NUM_TASKS=2 RANK=1 WORLD_SIZE=2",
         ] {
             assert_eq!(
                 place(&format!("{launcher} {SCRIPT} SLURM_NTASKS=4")),
@@ -365,13 +388,14 @@ mod tests {
 
     #[test]
     fn only_the_shares_of_a_job_keep_one_name_across_launches() {
+        let launch = "SLURM_JOB_ID=7 SLURM_STEP_ID=3 SLURM_PROCID=1 SLURM_NTASKS=2";
         let job = |more: &str| {
-            let launch = "SLURM_JOB_ID=7 SLURM_STEP_ID=3 SLURM_PROCID=1 SLURM_NTASKS=2";
             settings(&format!("SHEAF_STORE=d SHEAF_JOB=j {launch} {more}")).unwrap().job
         };
         assert_eq!([job(""), job("SHEAF_SIZE=2")], ["j@7.3", "j@7.3"]);
         assert_eq!([job("SHEAF_SIZE=4"), job("SHEAF_SIZE=4 SHEAF_RANK=3")], ["j", "j"]);
-        assert_eq!(job("SHEAF_LAUNCH=x SHEAF_SIZE=4 SHEAF_RANK=3"), "j@x");
+        let sheaf_run = crate::launcher::tests::note_of(launch) + " SHEAF_LAUNCH=x";
+        assert_eq!(job(&format!("{sheaf_run} SHEAF_SIZE=4 SHEAF_RANK=3")), "j@x");
     }
 
     #[test]
@@ -403,10 +427,22 @@ mod tests {
     }
 
     #[test]
+    fn the_deadline_is_slurms_unless_one_is_given() {
+        let deadline = |more: &str| settings(&format!("{ONE_RANK} {more}")).unwrap().deadline;
+        let at = |seconds| Some(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds));
+        assert_eq!([deadline(""), deadline("SLURM_JOB_END_TIME=0")], [None, None]);
+        assert_eq!(deadline("SLURM_JOB_END_TIME=1800000000"), at(1_800_000_000));
+        let both = "SLURM_JOB_END_TIME=1800000000 SHEAF_DEADLINE=1900000000.0";
+        assert_eq!(deadline(both), at(1_900_000_000));
+    }
+
+    #[test]
     fn a_value_that_makes_no_sense_is_named() {
         for bad in [
             "SHEAF_SILENCE=-1",
             "SHEAF_LATENESS=inf",
+            "SHEAF_DEADLINE=1800000000000",
+            "SHEAF_DEADLINE=12:00",
             "SHEAF_DOMAINS=any",
             "SHEAF_COMPRESS=zstd",
             "SHEAF_SHARED_WINDOWS=2",

@@ -27,6 +27,7 @@ pub(crate) use self::folder::InFolder;
 pub use self::readers::Readers;
 use self::servers::OnServers;
 use crate::attempt::Attempt;
+use crate::reclaim::Freed;
 use crate::task::PlannedTask;
 use crate::{Context, StoreClient, VerifyReport};
 
@@ -203,7 +204,7 @@ pub trait Backend: Drafts + Readers {
         attempt: AttemptId,
         revoked: &BTreeSet<Epoch>,
         may_wait: bool,
-    ) -> Result<(), SheafError>;
+    ) -> Result<Freed, SheafError>;
 
     /// Waits for the space that this process has begun to free in the background.
     async fn finish_reclaiming(&self);
@@ -222,6 +223,16 @@ pub trait Backend: Drafts + Readers {
 
     /// A file's record, which is empty if there is no such file.
     async fn file(&self, context: &Context, name: &FileName) -> Result<File, SheafError>;
+
+    /// As [`Self::file`], for a caller that wants only the checkpoint `number`. It may lack later ones.
+    async fn file_with(
+        &self,
+        context: &Context,
+        name: &FileName,
+        _number: Checkpoint,
+    ) -> Result<File, SheafError> {
+        self.file(context, name).await
+    }
 
     /// Removes a file, or only its checkpoints `after` one that is kept, and frees their space.
     /// It removes nothing that was saved after the file was `seen`, which is now if that is not given.

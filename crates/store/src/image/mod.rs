@@ -4,6 +4,7 @@
 //! So nothing is built that grows with the number of pieces.
 
 mod cached;
+mod fills;
 mod indexes;
 mod runs;
 mod stored_window;
@@ -82,9 +83,9 @@ impl Image {
         Self { reader, manifest, indexes }
     }
 
-    /// How many layers it has.
+    /// How many layers it has. If it has fills, those count as the last.
     pub fn depth(&self) -> usize {
-        self.manifest.layers.len()
+        self.manifest.layers.len() + usize::from(!self.manifest.fills.is_empty())
     }
 
     /// The index of `slice`. It must be dropped before another is asked for.
@@ -100,8 +101,11 @@ impl Image {
         range: ByteRange,
         limit: usize,
     ) -> Result<(u64, Extents), SheafError> {
+        let Some(bands) = self.manifest.layers.get(layer) else {
+            return Ok(self.list_fills(range, limit));
+        };
         let mut listed = Extents::default();
-        for band in band::meeting(&self.manifest.layers[layer], range) {
+        for band in band::meeting(bands, range) {
             for range in band.ranges_within(range) {
                 if listed.count() >= limit {
                     return Ok((range.start, listed));
@@ -150,8 +154,17 @@ impl Image {
         /// Extents that are read of each layer at a time.
         const BATCH: usize = 4096;
         let mut window = Extents::default();
+        // Listing all of `rest` for each window would read every later index again and again.
+        let mut reach = limit;
         while window.count() == 0 && !rest.is_empty() {
-            let (until, held) = self.list_all(rest, BATCH).await?;
+            let near = ByteRange::at(rest.start, reach.min(rest.len()));
+            reach = reach.saturating_mul(2);
+            let (until, held) = self.list_all(near, BATCH).await?;
+            let has_room = held.iter().map(|range| range.len()).sum::<u64>() < limit;
+            if has_room && until == near.end && near != rest {
+                rest.start = held.first().map_or(until, |first| first.start);
+                continue;
+            }
             rest.start = until;
             for range in held {
                 let taken = ByteRange::at(range.start, range.len().min(limit - window.bytes()));
@@ -209,7 +222,7 @@ impl Image {
         Ok(known.end)
     }
 
-    /// Fills `window` with the `wanted` bytes, back to back. What no layer has is zero.
+    /// Fills `window` with the `wanted` bytes, back to back. What no layer or fill has is zero.
     pub async fn read(
         &self,
         wanted: &Extents,
@@ -241,6 +254,7 @@ impl Image {
         layout: &Extents,
         memory: &Budget,
     ) -> Result<(), SheafError> {
+        self.paint_fills(target, wanted, layout);
         let mut fetching = FuturesOrdered::new();
         let mut apply = |(part, mut chunks): (EntryRange, Chunks)| {
             for (length, from, to) in part.copies(wanted, layout) {
