@@ -22,6 +22,18 @@ take their calls in order.
 | `components` in `interface.f90` | `cells(2:2)%q` has one cell, and flang takes it for contiguous. gfortran must still refuse it, and other compilers `cells(2:3)%q` | the same under gfortran |
 | `test_installed.py` | the functions that only the Fortran module calls are declared there, and not in the header | the same |
 
+## With provisional closes and deletes that wait
+
+Their author made these changes, and nobody else has read them yet.
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `Updates` and its two subclasses in `test_path_crashes.py`, `next_job` in `test_paths.py`, `write` in `test_folder.py`, `close_of_an_unfinished_save_destroys_the_last_one`, `rival_undoes_a_close_in_place`, `static_pnetcdf_abort_commits_without_a_pending_write`, `only_hdf5s_bookkeeping_is_excused_at_its_close` | their jobs write a part of a file, and then die, fail, or run beside another. They now set `SHEAF_UPDATES` | the same assertions. `ProvisionalCloses` kills such a close at each step without the setting |
+| the recorded check | its MPI jobs set `SHEAF_UPDATES=*`, since its judge takes each close for a save | the same assertions. It does not exercise provisional closes |
+| `left_by` in `hdf5_endings.py`, `close_of_a_second_hdf5_id_commits_half_a_save`, `librarys_own_sync_commits_half_a_save`, `only_hdf5s_bookkeeping_is_excused_at_its_close`, `small_integers_pass_for_hdf5s_bookkeeping`, `save_that_stops_before_its_first_value_is_committed` | a restart that is refused for an unfinished file removes that, and must then read the older save | as the rule demands. `job_that_ends_well_loses_its_hdf5_save` demands the refusal |
+| `test_a_close_fails_if_the_checkpoint_that_had_its_writes_is_removed` | its job is killed after a delete, so the checkpoint must now be there | reversed, as the rule demands |
+| `rivals_commit_hides_that_a_deleted_files_link_lacks_writes` | the rival opens the deleted file for writing only, since an open that may read is refused | the same assertions |
+
 ## Weaker, and not justified
 
 **A draft may get `SHEAF_CORRUPT` if any checkpoint of its file was ever damaged** (`has_damage`, in `check/history/directories.rs`). Promise 10: damage

@@ -112,7 +112,26 @@ class Clobbering(Trials):
             self.assertTrue((self.dir / "file").read_bytes() == OLD)
 
 
+class ProvisionalCloses(Trials):
+    def test_a_close_that_leaves_old_bytes_is_killed_and_the_old_version_stays(self):
+        def check(trial):
+            found = self.survivor(trial)
+            kept = list(trial.dir.glob("sheaf-incomplete/file.*.whole"))
+            self.assertTrue(all(version.read_bytes() == OLD for version in kept), trial.dir)
+            outcomes = self.job("mpich", 1, "./client", trial.file, "b", 0, 2).split()
+            self.assertEqual(outcomes, ["in-use" if kept else "success"], trial.dir)
+            return found.upper() if kept else found
+
+        self.compile("mpicc.mpich", "path_writer.c")
+        # A capital is a version that the next job is refused. The last steps are those of the job's good end.
+        self.assertRegex("".join(self.at_each_step("mpich", 0, "kill", UPDATE, check)), "^o+O+N+n+$")
+
+
 class Updates(Trials):
+    def setUp(self):
+        super().setUp()
+        self.env["SHEAF_UPDATES"] = "file"
+
     def assert_holds(self, trial, expected):
         found = trial.file.read_bytes()
         if found != expected:

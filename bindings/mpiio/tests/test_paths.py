@@ -333,7 +333,7 @@ class Promises(Writers):
 
 class DeadJobs(Writers):
     def next_job(self):
-        return self.said(self.launch("mpich", 2, self.client, "state", "b", 0, 2))
+        return self.said(self.launch("mpich", 2, "env", "SHEAF_UPDATES=state", self.client, "state", "b", 0, 2))
 
     def test_what_was_synced_stays_in_sight_until_the_user_removes_it(self):
         for how, settings in [(signal.SIGKILL, []), (signal.SIGTERM, ["APART=1"])]:

@@ -12,7 +12,8 @@ with Cluster(servers=4, aggregators=1) as cluster:
             require(saves.job(value, "create a b finalize").process.returncode == 0, "the job did not end well")
             restart = saves.job(0, "show finalize")
             is_refused = "has ended well without" in restart.err() and "incomplete" in restart.err()
+            is_refused &= restart.out().strip() != f"{value - 1} {value - 1}"
             saves.job(value + 1, "create a b close finalize")
-            found[route, value] = is_refused and restart.out().strip() != f"{value - 1} {value - 1}", saves.job(0, "show finalize").out().strip()
+            found[route, value] = is_refused, saves.job(0, "show finalize").out().strip()
 verdict(all(it == (True, f"{value + 1} {value + 1}") for (_, value), it in found.items()),
         f"whether the restart is refused, and what it reads after the next save: {found}")

@@ -20,7 +20,7 @@ def mistake(case):
     prefix, settings, ending = case
     saves = Run(program, prefix)
     saves.job(1, f"{settings} create a b close finalize")
-    saves.job(2, f"{settings} {ending}")
+    saves.job(2, f"{settings} {ending}", SHEAF_UPDATES=saves.name)
     found = saves.last_whole()
     return found != ENDINGS[ending] and f"{prefix} {settings} {ending}: {found}"
 

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Rows 251 and 252. A close that rewrites one field stands if all ranks exit with 0, or if SHEAF_UPDATES lists the file.
 It does not if a rank which has not led the close fails after MPI_Finalize, as a Python program does after an exception."""
-from saving import NOTICE, judge, whole
+from saving import NOTICE, judge
 
 
 def story(new_model):

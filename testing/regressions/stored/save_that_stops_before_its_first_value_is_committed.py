@@ -12,9 +12,20 @@ program = compiled(HERE / "gives_up.f90", "-I/usr/include/hdf5/openmpi", "-lnetc
                    cc="mpif90.openmpi")
 
 
+def remove_unfinished(store, file):
+    if isinstance(store, Paths):
+        for draft in store.dir.glob(f"sheaf-incomplete/{file}.{'?' * 16}"):
+            draft.unlink()
+    else:
+        store.sheaf("rm", f"{file}.incomplete")
+
+
 def restart_after(store, library, ending):
     file = new_name()
     for value, how in (1, "close"), (2, ending), (0, "show"):
+        # This job has ended well, so a restart is refused until its unfinished file is removed.
+        if how == "show" and ending == "finalize, stop":
+            remove_unfinished(store, file)
         with Launch(store, [program, library, name_in(store, file), value, how], 2) as job:
             require(job.ends() and job.process.returncode in ((0, 1) if how == ending else (0,)), f"{how} went wrong: {job.err()[-300:]}")
             found = job.out().strip()

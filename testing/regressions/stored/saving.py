@@ -65,8 +65,10 @@ class Model:
         if not self.is_stored:
             kept = [path for path in self.dir.rglob(f"{self.name}*") if path.is_file() and not path.is_symlink()]
         else:
-            outs = [SCRATCH / new_name(8) for _ in range(12)]
-            kept = [out for number, out in enumerate(outs, 1) if not self.store.sheaf("export", self.name, out, "--checkpoint", number).returncode]
+            outs = {number: SCRATCH / new_name(8) for number in range(1, 7)}
+            for number, out in outs.items():
+                self.store.sheaf("export", self.name, out, "--checkpoint", number)
+            kept = [out for out in outs.values() if out.exists()]
         return {"".join(map(str, path.read_bytes()[::4096])) for path in kept}
 
     def leftovers(self):

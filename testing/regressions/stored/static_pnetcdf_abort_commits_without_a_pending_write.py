@@ -20,7 +20,7 @@ def restart(updater, prefix, pending):
     saves = Run(saver, prefix, name="restart.nc")
     require(saves.job(1, "whole").process.returncode == 0, "the first save failed")
     saves.program = updater
-    saves.job(2, pending)
+    saves.job(2, pending, SHEAF_UPDATES=saves.name)
     saves.program = saver
     return saves.job(0, "").out().strip()
 
