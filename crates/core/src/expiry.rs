@@ -2,6 +2,7 @@
 //!
 //! - A checkpoint expires only under enough newer ones that are whole, or under a whole one that
 //!   [replaces](KeptCheckpoint::replaces) it.
+//! - Under a [provisional](crate::provisional) one the last whole version stays, however few are to be kept.
 //! - One that is [pinned](Pin) neither expires nor counts as one of those that are kept.
 
 use std::fmt;
@@ -71,6 +72,7 @@ pub struct Expiry {
 impl Expiry {
     /// The rule for a file that is to `keep` so many. It holds only if the checkpoint just `committed` is whole.
     pub fn new(keep: u32, committed: &KeptCheckpoint) -> Self {
+        let keep = keep.max(committed.least_keep());
         let counted = u32::from(committed.pin.is_none());
         Self { wanted: keep.saturating_sub(counted), replaced_from: committed.first_number() }
     }

@@ -83,6 +83,15 @@ pub fn take_down(session: &Session, name: &FileName) {
     }
 }
 
+/// As [`take_down`], for a file that a job has deleted. While that is only hidden, a restart must find it.
+pub fn take_down_if_removed(session: &Session, name: &FileName) {
+    let stands =
+        Signpost::of(session.site(), name).is_some_and(|it| Signpost::stands_at(it.path()));
+    if stands && session.wait(session.store().file(name)) == Ok(File::default()) {
+        take_down(session, name);
+    }
+}
+
 /// For a program that has not found the file `name` at its path. Gives a path at which it finds a file
 /// instead, unless the store is known to lack it too.
 pub fn second_look(name: &FileName) -> Option<PathBuf> {

@@ -83,7 +83,8 @@ impl Folder {
         self.overtake_in(work, holder, why).await
     }
 
-    pub(super) async fn expire_overdue_of(
+    /// Lets the checkpoints expire that one `file` has too many.
+    pub async fn expire_overdue_of(
         &self,
         file: &FileName,
         options: FolderOptions,
@@ -140,6 +141,9 @@ impl Change {
     ) -> Result<Vec<Checkpoint>, SheafError> {
         let Some(newest) = self.checkpoints.newest_in_time().await? else { return Ok(Vec::new()) };
         let mut newest = newest.description?;
+        if newest.checkpoint.is_provisional() {
+            newest.checkpoint.mark = self.folder.mark_of(&newest.checkpoint).await?;
+        }
         let own_keep = newest.policy.keep;
         let survey = self.checkpoints.survey(options).await?;
         let remembered = newest.policy.after(survey.policy);

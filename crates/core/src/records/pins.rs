@@ -29,6 +29,16 @@ impl File {
         self.reclaim(&expiring);
     }
 
+    /// Lets those expire that a provisional close has kept, once that is settled. Unless the file has a number
+    /// of its own, it keeps that `of_cluster`.
+    pub fn expire_surplus(&mut self, of_cluster: u32) {
+        let keep = self.settle_keep(None, of_cluster);
+        if let Some(newest) = self.checkpoints.pop() {
+            self.expire_under(&newest, keep);
+            self.checkpoints.push(newest);
+        }
+    }
+
     /// Drops the checkpoints of these `numbers`, which rise. They then count as expired.
     fn reclaim(&mut self, numbers: &[Checkpoint]) {
         let Some(&highest) = numbers.last() else { return };

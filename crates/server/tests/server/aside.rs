@@ -42,6 +42,8 @@ async fn commit(site: &Site, attempt: AttemptId, number: u64, base: Option<Attem
         arrays: Default::default(),
         replaces: 0,
         lineage: None,
+        save: None,
+        mark: None,
         pin: None,
     };
     let add = |record: &mut File, _| {
