@@ -31,6 +31,9 @@ No package has an HDF5 with subfiling, and MPICH 4.0 and 5.0 open no file in a s
 | a static PnetCDF's abort of an existing file | refuse every static PnetCDF | It would have ended `printf.c` too. But sites link it so, and such programs work |
 | | never commit | An abort in data mode is a close to PnetCDF, so a right program would lose its writes |
 | | **ask PnetCDF for its pending writes** | Chosen. It still lists the file while it closes MPI's handle. If it cannot be asked, nothing is committed |
+| how the job's later opens learn of it | a list in each process | Built first, and kept, since it needs no room. A rank that had no part in the close read the older save |
+| | mark the file for every job | The restart after a crash would be refused too |
+| | **also a note, or a mark, with the job's name** | Chosen. It costs each of HDF5's opens for reading one look at the store |
 | a late abort in place | refuse later opens if the job has another writer | Tried. An idle writer does not keep the bytes from being put back, so the script's control was refused |
 | | **refuse them if the copy is still there after the abort** | Chosen |
 | no room for a file twice | fail the open | A restart that opens its file for writing, and only reads, would fail on a full disk |

@@ -126,6 +126,8 @@ static int open_same_version(struct file *file, MPI_Comm comm, const char *path,
 
 /* An open that may create the file is a save's if it cannot read, or if it is a library's that begins afresh. */
 static bool may_restart(const struct file *file, int mode, enum clobber clobber) {
+    /* PnetCDF's second handle belongs to an open that has been let through. */
+    if (file->is_for_independent_mode) return false;
     if (!(mode & MPI_MODE_CREATE)) return !(mode & MPI_MODE_WRONLY) && clobber == NO_CLOBBER;
     if (mode & (MPI_MODE_WRONLY | MPI_MODE_EXCL) || file->is_created_by_pnetcdf) return false;
     return !(file->may_be_hdf5 && find_caller(file->opener, contains_hdf5));

@@ -6,7 +6,8 @@
 #include <stdlib.h>
 
 /* The files of which this process has given a save up, in a close that returned no error. The program may take that
- * save for committed, and would then take what it finds in the file for that save. */
+ * save for committed, and would then take what it finds in the file for that save. The job's other processes go by
+ * a note beside the file, or in the store. This list holds even if there was no room for that. */
 static struct given_up {
     uint64_t identity;
     struct given_up *next;

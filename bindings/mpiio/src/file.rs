@@ -78,8 +78,7 @@ impl File {
         let opened = OpenFile::open(comm, name.clone(), options, common);
         // After any other error the store may not answer, and a second wait would only delay that error.
         let has_answered = opened.as_ref().err().is_none_or(|it| it.status == Status::NotCommitted);
-        let is_restart = mode.reads && !create;
-        if has_answered && let Err(refusal) = comm.lead(|| look_for_incomplete(&name, is_restart)) {
+        if has_answered && let Err(refusal) = comm.lead(|| look_for_incomplete(&name, mode)) {
             if let Ok(open) = opened {
                 open.close(Closing::Commit).ok();
             }
@@ -230,22 +229,31 @@ pub fn note_partial_write(state: &mut FileState, handle: HandleId, error: &Error
     }
 }
 
-/// Says so if a job has left an unfinished version of the file. Fails an open that `is_restart` if the program takes
-/// that version for saved. Unless that is so, a process looks once for each file.
-fn look_for_incomplete(name: &FileName, is_restart: bool) -> Result<()> {
+/// Says so if a job has left an unfinished version of the file. Fails a restart's open if the program takes
+/// that version for saved. Unless that is so, a process looks once for each file, and at each restart by HDF5.
+fn look_for_incomplete(name: &FileName, mode: Mode) -> Result<()> {
     static LOOKED_FOR: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
     let hash = xxhash_rust::xxh3::xxh3_64(name.as_str().as_bytes());
-    if LOOKED_FOR.lock().contains(&hash) {
+    let is_restart = mode.reads && !mode.create;
+    let has_looked = LOOKED_FOR.lock().contains(&hash);
+    // Other ranks of the job may have left a save to H5close since the last look.
+    if has_looked && !(is_restart && mode.is_hdf5) {
         return Ok(());
     }
-    let found = match sheaf_file::find_incomplete(name) {
+    let found = match sheaf_file::find_incomplete(name, mode.job) {
         Err(_) if !is_restart => return Ok(()),
         found => found?,
     };
     if !found.as_ref().is_some_and(|found| found.is_newer) {
         LOOKED_FOR.lock().insert(hash);
     }
-    let Some(Incomplete { name: incomplete, is_newer }) = found else { return Ok(()) };
+    let Some(Incomplete { name: incomplete, is_newer, is_own }) = found else { return Ok(()) };
+    if is_own && is_restart {
+        return Err(Class::IO.because(format!(
+            "cannot open {name}: this job has left its last save of it unfinished, in the file {incomplete}. \
+             Save it anew, and close it with H5Fclose or nc_close"
+        )));
+    }
     if is_newer && is_restart {
         return Err(Class::FILE_IN_USE.because(format!(
             "cannot open {name}: a job has ended well without closing or flushing a newer version of it, which \
@@ -257,7 +265,9 @@ fn look_for_incomplete(name: &FileName, is_restart: bool) -> Result<()> {
         "a job has not finished {name}. What it wrote is in the file {incomplete}: \
          `sheaf export` copies that out, and `sheaf rm` removes it"
     );
-    Class::IO.because(notice).print();
+    if !has_looked {
+        Class::IO.because(notice).print();
+    }
     Ok(())
 }
 

@@ -10,7 +10,7 @@ use sheaf_core::AttemptId;
 use sheaf_core::provisional::{Mark, notice};
 
 use crate::session::session;
-use crate::{Result, looks};
+use crate::{Result, incomplete, looks};
 
 /// What the job's good end is to do to one file.
 #[derive(Clone, Copy)]
@@ -65,9 +65,6 @@ fn decide(file: &FileName, undecided: Undecided) -> Result<()> {
             looks::take_down_if_removed(session, file);
             Ok(())
         }
-        Undecided::Unfinished(real) => match session.wait(store.marked_newest(file))? {
-            Some(kept) => session.wait(store.mark(file, &kept, Mark::NewerThan(real))),
-            None => Ok(()),
-        },
+        Undecided::Unfinished(real) => incomplete::mark_newest(file, Mark::NewerThan(real)),
     }
 }

@@ -1,7 +1,7 @@
 //! `NAME.incomplete`: the file that keeps in sight what a program wrote to NAME and did not finish.
 
 use sheaf::Status;
-use sheaf::drafts::FileName;
+use sheaf::drafts::{FileName, Session};
 use sheaf_core::comm::Comm;
 use sheaf_core::provisional::Mark;
 use sheaf_core::{AttemptId, timeouts};
@@ -25,6 +25,8 @@ pub struct Incomplete {
     pub name: FileName,
     /// Whether its job has ended well, and the real file has not changed since. The program then takes it for saved.
     pub is_newer: bool,
+    /// Whether the job that asks has left it, and the real file has not changed since.
+    pub is_own: bool,
 }
 
 fn newest_attempt(file: &FileName) -> Result<Option<AttemptId>> {
@@ -32,11 +34,11 @@ fn newest_attempt(file: &FileName) -> Result<Option<AttemptId>> {
     Ok(session.wait(session.store().marked_newest(file))?.map(|kept| kept.attempt))
 }
 
-/// The unfinished version of `file`, if there is one.
+/// The unfinished version of `file`, if there is one, as the `job` finds it.
 ///
 /// # Errors
 /// If the store does not answer.
-pub fn find_incomplete(file: &FileName) -> Result<Option<Incomplete>> {
+pub fn find_incomplete(file: &FileName, job: u64) -> Result<Option<Incomplete>> {
     let session = session()?;
     let Ok(name) = name_for(file) else { return Ok(None) };
     let kept = match session.wait(session.store().marked_newest(&name)) {
@@ -49,7 +51,15 @@ pub fn find_incomplete(file: &FileName) -> Result<Option<Incomplete>> {
         Some(Mark::NewerThan(real)) => real == newest_attempt(file)?,
         _ => false,
     };
-    Ok(Some(Incomplete { name, is_newer }))
+    let is_own = match kept.mark {
+        Some(Mark::UnfinishedIn(maker, real))
+            if maker == Session::job_draft(job, file, true).id =>
+        {
+            real == newest_attempt(file)?
+        }
+        _ => false,
+    };
+    Ok(Some(Incomplete { name, is_newer, is_own }))
 }
 
 /// Collective. Commits what `source` has just synced under the other name, and gives that.
@@ -63,9 +73,21 @@ pub fn save(comm: Comm, source: &OpenDraft) -> Result<FileName> {
         // If the real file's newest is damaged, reading it fails anyway.
         let real = newest_attempt(&source.name).unwrap_or_default();
         endings::remember(&name, Undecided::Unfinished(real));
+        // The bytes are safe either way, and the ranks of this open refuse the older save by themselves.
+        mark_newest(&name, Mark::UnfinishedIn(source.job_draft().id, real)).ok();
         Ok(())
     })?;
     Ok(name)
+}
+
+/// Gives the newest checkpoint of the unfinished file `name` a `mark`.
+pub fn mark_newest(name: &FileName, mark: Mark) -> Result<()> {
+    let session = session()?;
+    let store = session.store();
+    match session.wait(store.marked_newest(name))? {
+        Some(kept) => session.wait(store.mark(name, &kept, mark)),
+        None => Ok(()),
+    }
 }
 
 fn save_among_rivals(source: &OpenDraft, name: &FileName) -> Result<()> {

@@ -31,6 +31,7 @@ use crate::reading::ReaderNote;
 use crate::record::{Access, Draft, Locked, Member, PreviousCopy, Record, Stage, Wait};
 use crate::rivals::{self, Own, conflict};
 use crate::undo::Undo;
+use crate::unfinished;
 use crate::writers::Writer;
 use crate::{kept, previous, provisional, replaced, survey};
 
@@ -885,6 +886,8 @@ impl Handle {
             if self.is_unfinished && comm.rank == 0 {
                 let digest = self.place.version().unwrap_or_default().map(Version::digest);
                 endings::remember(&self.place, self.job, Undecided::Unfinished(self.draft, digest));
+                // Without this note, the ranks of this open still refuse the older save by themselves.
+                unfinished::tell_own_job(&self.place, self.job).ok();
             }
             // The fault may have kept the leader from the record, and any rank may lead the next open.
             let spoils = changes != Changes::None;
@@ -898,7 +901,11 @@ impl Handle {
         }
         if is_abort {
             let has_copy = || previous::exists(&self.place, self.job).unwrap_or(true);
-            ended.is_left_torn = comm.any(comm.rank == 0 && ending == Ending::Abort && has_copy());
+            let is_left_torn = comm.rank == 0 && ending == Ending::Abort && has_copy();
+            if is_left_torn {
+                unfinished::tell_own_job(&self.place, self.job).ok();
+            }
+            ended.is_left_torn = comm.any(is_left_torn);
         }
         Ok(ended)
     }

@@ -19,6 +19,7 @@
 //! | `.NAME/DRAFT.TAG.replaced` | a name by which ranks meet as they [exit](crate::exits) |
 //! | `.NAME/JOB.INODE-TAG.reader` | a note that the job is [reading](crate::reading) the file itself |
 //! | `.NAME/JOB.INODE.outdated` | a note that the job may have [outdated](crate::outdated) descriptors of that inode |
+//! | `.NAME/JOB.TAG.givenup` | a note that the job has left its save [unfinished](crate::unfinished), while the file had the version `TAG` |
 //! | `.NAME/DRAFT.previous` | the previous version, until the commit that replaces it is durable |
 //! | `.NAME/JOB.save` | how far the job has got with a [provisional](crate::provisional) save |
 //! | `.NAME/DRAFT.newer` | a note that the draft is an [unfinished](crate::unfinished) save of a job that has ended well |
@@ -83,9 +84,10 @@ pub(crate) enum Note {
     Deleted,
     Save,
     Newer,
+    GivenUp,
 }
 
-const SUFFIXES: [(Note, &str); 23] = [
+const SUFFIXES: [(Note, &str); 24] = [
     (Note::Blank, "blank"),
     (Note::Unsynced, "unsynced"),
     (Note::Synced, "synced"),
@@ -109,6 +111,7 @@ const SUFFIXES: [(Note, &str); 23] = [
     (Note::Deleted, "deleted"),
     (Note::Save, "save"),
     (Note::Newer, "newer"),
+    (Note::GivenUp, "givenup"),
 ];
 
 /// A name that a listing of the hidden directory has shown.

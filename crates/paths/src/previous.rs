@@ -34,6 +34,7 @@ pub fn check_other_jobs(place: &Place, job: u64, may_restart: bool) -> Result<()
     if may_restart {
         deleted::check(place, job, &notes)?;
         unfinished::check(place, &notes)?;
+        unfinished::check_own(place, guard::owner(job), &notes)?;
     }
     for &Listed { number: other, note, .. } in &notes {
         if note != Note::InPlace || other == guard::owner(job) {

@@ -20,6 +20,8 @@ pub enum Mark {
     DeletedBy(RunId),
     /// It is an unfinished file, whose job has ended well. The real file's newest checkpoint was then this one.
     NewerThan(Option<AttemptId>),
+    /// The same, but its job, whose drafts have this name, has not ended well. Only that job takes it for saved.
+    UnfinishedIn(RunId, Option<AttemptId>),
 }
 
 impl KeptCheckpoint {

@@ -154,6 +154,8 @@ pub struct MarkSchema {
     is_newer: bool,
     #[prost(message, optional, tag = 3)]
     newer_than: Option<AttemptSchema>,
+    #[prost(fixed64, optional, tag = 4)]
+    unfinished_in: Option<u64>,
 }
 
 impl From<Mark> for MarkSchema {
@@ -161,6 +163,11 @@ impl From<Mark> for MarkSchema {
         match mark {
             Mark::Settled => Self::default(),
             Mark::DeletedBy(job) => Self { deleted_by: Some(job.0), ..Self::default() },
+            Mark::UnfinishedIn(job, than) => Self {
+                unfinished_in: Some(job.0),
+                newer_than: than.map(Into::into),
+                ..Self::default()
+            },
             Mark::NewerThan(than) => {
                 Self { is_newer: true, newer_than: than.map(Into::into), ..Self::default() }
             }
@@ -172,10 +179,12 @@ impl TryFrom<MarkSchema> for Mark {
     type Error = Malformed;
 
     fn try_from(mark: MarkSchema) -> Result<Self, Malformed> {
-        Ok(match mark.deleted_by {
-            Some(job) => Self::DeletedBy(RunId(job)),
-            None if mark.is_newer => Self::NewerThan(optional(mark.newer_than, "newer_than")?),
-            None => Self::Settled,
+        let newer_than = optional(mark.newer_than, "newer_than")?;
+        Ok(match (mark.deleted_by, mark.unfinished_in) {
+            (Some(job), _) => Self::DeletedBy(RunId(job)),
+            (None, Some(job)) => Self::UnfinishedIn(RunId(job), newer_than),
+            (None, None) if mark.is_newer => Self::NewerThan(newer_than),
+            (None, None) => Self::Settled,
         })
     }
 }

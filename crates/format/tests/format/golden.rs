@@ -106,6 +106,7 @@ impl Golden {
             ("settled", Mark::Settled),
             ("deleted", Mark::DeletedBy(RunId(7))),
             ("newer", Mark::NewerThan(Some(attempt))),
+            ("unfinished", Mark::UnfinishedIn(RunId(7), Some(attempt))),
             ("newer-than-nothing", Mark::NewerThan(None)),
         ];
         marks.into_iter().for_each(|(name, mark)| self.check(&format!("mark-{name}"), mark));
