@@ -24,7 +24,8 @@ a finalize dies of SIGPIPE, but with pmix it works.
 | **Count each task's programs, in files on its node** | Chosen. The mark is made before `MPI_Init`, which no rank passes until all have entered it |
 
 The count is wrong if an earlier program of the step loaded the layer in only some tasks, or if each program has a `/tmp` of its own and the plugin is not pmix.
-The guide says so. We left the port of `srun` out of the name, though it would tell a reinstalled Slurm's job 1 from the old one's: we could not check that it is the same on hundreds of nodes.
+The guide says so. Two programs in turn are fragile anyway: with Open MPI 4.1 and no layer, 1 run of 103 hung in the second, so the test has its tasks meet between the two.
+We left the port of `srun` out of the name, though it would tell a reinstalled Slurm's job 1 from the old one's: we could not check that it is the same on hundreds of nodes.
 
 Without the service there is no census at `MPI_Finalize`. So if no file was opened by all ranks, a replaced version outlasts the job.
 

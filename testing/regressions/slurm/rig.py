@@ -45,11 +45,13 @@ class Mpi:
             self.env = {"LD_LIBRARY_PATH": f"{SCRATCH}:{library}"}
 
     def srun(self, where, *programs, sheaf=True, **env):
-        """Four tasks on two nodes, each of which runs these lists of steps in turn, in the folder `where`."""
+        """Four tasks on two nodes, each of which runs one list of steps, or two in turn, in the folder `where`."""
         env = self.env | {"LD_PRELOAD": self.layer if sheaf else ""} | env
         settings = " ".join(f"{name}={value}" for name, value in env.items())
         commands = [f"env {settings} {self.steps} {steps}" for steps in programs]
-        script = "; ".join([*commands[:-1], f"exec {commands[-1]}"])
+        # Open MPI by itself hangs now and then if one task begins a program while another is still ending the last.
+        meet = "touch ended-$SLURM_PROCID; until [ $(ls ended-? | wc -l) = 4 ]; do sleep 0.1; done"
+        script = f"; {meet}; ".join([*commands[:-1], f"exec {commands[-1]}"])
         options = ["--quiet", "--kill-on-bad-exit", f"--mpi={self.plugin}", "-N2", "-n4", f"--chdir={where}"]
         return attempt("srun", *options, "sh", "-c", script)
 
