@@ -14,6 +14,26 @@ so the former get the error from their next call. Making that exact would take t
 
 A poll has state of its own in the leader. In the leader's common state each vote would wake the request of every rank that waits in a save. Pings and the watch for silence begin only after 100 ms.
 
+## What it takes
+
+`regressions/interfaces/stopper.c` asks 2,000 times in a row. These are the medians of its slowest rank, in three runs of a release build on 32 idle cores.
+
+| ranks | nodes | microseconds |
+| ---: | ---: | ---: |
+| 1 | 1 | 117 to 141 |
+| 4 | 1 | 343 to 347 |
+| 16 | 1 | 507 to 517 |
+| 32 | 1 | 617 to 650 |
+| 128, four to a core | 1 | 1,644 to 1,707 |
+| 32 | 8, over loopback | 967 to 1,027 |
+
+The aim was a millisecond on one node. A node of 128 cores was not to be had, and may miss it, since its leader takes each vote by itself.
+
+## The chain
+
+`deploy/job.sbatch` queues itself again if the model leaves a file `continue`. An exit status cannot say that, since `--kill-on-bad-exit` then kills the other ranks, and `srun` reports theirs.
+It requeues, because a new `sbatch` would lose the options of the command line. Submitting the next job in advance would have it start after a `scancel` too.
+
 ## The margin
 
 If the job goes on, it needs one more gap and one more save. We allow 1.5 times the longest of each so far, which stays below two of each. The time before the first question is

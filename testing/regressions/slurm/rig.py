@@ -15,7 +15,7 @@ if "IS_BESIDE_SLURM" not in os.environ:
     env = {name: value for name, value in os.environ.items() if not name.startswith(("SLURM", "SBATCH", "SRUN"))}
     os.execve(ROOT / "scripts/with-slurm", [ROOT / "scripts/with-slurm", sys.executable, *sys.argv], env | {"IS_BESIDE_SLURM": "1"})
 
-sys.path[1:1] = [str(HERE.parent / "kit"), str(HERE.parent / "interfaces")]
+sys.path[1:1] = [str(HERE.parent / folder) for folder in ["kit", "interfaces", "folder"]]
 from kit import SCRATCH, Folder, attempt, compiled, fixture, layer  # noqa: E402
 
 os.environ |= {"OMPI_MCA_pml": "ob1", "OMPI_MCA_btl": "tcp,self", "OMPI_MCA_mpi_yield_when_idle": "1", "PMIX_MCA_gds": "hash",
