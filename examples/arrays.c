@@ -31,9 +31,8 @@ int main(void) {
          .shape = {ROWS, COLUMNS}, .start = {first, 0}, .count = {rows, COLUMNS},
          .halo_before = {1, 1}, .halo_after = {1, 1}},
     };
-    uint64_t newest = 0;
-    int status = sheaf_load(job, "sea", &newest, layout, 2);
-    if (status != SHEAF_NOT_COMMITTED) check(status);
+    uint64_t resumed; /* Zero in the first run, which leaves the arrays as they are. */
+    check(sheaf_resume(job, "sea", &resumed, layout, 2));
 
     for (int done = 0; done < STEPS; done++) {
         for (int row = 0; row < rows; row++) {

@@ -11,10 +11,7 @@ with sheaf.Job.join() as job:
     first, end = 60 * job.rank // job.size, 60 * (job.rank + 1) // job.size
     height = np.zeros((end - first + 2, 102))
     layout = {"height": sheaf.Block(height, shape=(60, 100), start=(first, 0), halo=1)}
-    try:
-        step = job.load_into("pond", layout)
-    except sheaf.NotCommitted:
-        step = 0
+    step = job.resume("pond", layout)
     height += np.arange(first - 1, end + 1)[:, np.newaxis]
     job.save("pond", step + 1, layout)
     if job.rank == 0:

@@ -5,7 +5,7 @@
 //! sheaf run -n 4 -- target/release/examples/arrays
 //! ```
 
-use sheaf::{Block, Checkpoint, Element, Job, Order, SheafError, Status, View, ViewMut};
+use sheaf::{Block, Checkpoint, Element, Job, Order, SheafError, View, ViewMut};
 
 fn main() -> Result<(), SheafError> {
     let mut job = Job::join()?;
@@ -16,11 +16,7 @@ fn main() -> Result<(), SheafError> {
         .halo(&[1, 1], &[1, 1]);
     let mut height = vec![0f64; (end - first + 2) as usize * 102];
 
-    let step = match job.load("lake", None, &mut [ViewMut::new(&block, &mut height)]) {
-        Ok(report) => report.checkpoint.0 + 1,
-        Err(error) if error.status == Status::NotCommitted => 1,
-        Err(error) => return Err(error),
-    };
+    let step = job.resume("lake", &mut [ViewMut::new(&block, &mut height)])?.0 + 1;
     height.iter_mut().for_each(|cell| *cell += 0.5);
     let saving = job.begin_save("lake", Checkpoint(step), &[View::new(&block, &height)])?;
     // The model would go on here, and may change `height`.

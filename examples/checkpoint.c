@@ -33,17 +33,15 @@ int main(void) {
     for (uint64_t row = 0; row < ROWS; row++)
         pieces[row] = (sheaf_piece){(row * COLUMNS + first) * sizeof *cells, width * sizeof *cells};
 
-    uint64_t step = 0; /* Zero asks for the newest checkpoint. */
-    int status = sheaf_read_all(job, "field", &step, pieces, ROWS, cells);
-    if (status == SHEAF_NOT_COMMITTED) {
+    uint64_t step;
+    check(sheaf_resume_pieces(job, "field", &step, pieces, ROWS, cells));
+    if (step == 0) {
         for (uint64_t cell = 0; cell < ROWS * width; cell++)
             cells[cell] = cell / width * COLUMNS + first + cell % width;
         if (rank == 0)
             puts("starting afresh");
-    } else {
-        check(status);
-        if (rank == 0)
-            printf("restarted from step %" PRIu64 "\n", step);
+    } else if (rank == 0) {
+        printf("restarted from step %" PRIu64 "\n", step);
     }
 
     for (uint64_t last = step + STEPS; step++ < last;) {

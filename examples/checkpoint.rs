@@ -5,7 +5,7 @@
 //! sheaf run -n 4 -- target/release/examples/checkpoint
 //! ```
 
-use sheaf::{Checkpoint, Job, Piece, SheafError, Status};
+use sheaf::{Checkpoint, Job, Piece, SheafError};
 
 fn main() -> Result<(), SheafError> {
     let mut job = Job::join()?;
@@ -13,11 +13,7 @@ fn main() -> Result<(), SheafError> {
     let file = format!("counts-of-{ranks}");
     let (pieces, mut count) = ([Piece { offset: 8 * rank, length: 8 }], [0; 8]);
 
-    let newest = match job.read_all(&file, None, &pieces, &mut count) {
-        Ok(report) => report.checkpoint.0,
-        Err(error) if error.status == Status::NotCommitted => 0,
-        Err(error) => return Err(error),
-    };
+    let newest = job.resume_pieces(&file, &pieces, &mut count)?.0;
     let count = u64::from_le_bytes(count) + 1;
     job.write_all(&file, Checkpoint(newest + 1), 8 * ranks, &pieces, &count.to_le_bytes())?;
     println!("rank {rank} has run {count} times");

@@ -136,6 +136,42 @@ int sheaf_is_on_stack(const void *address);
 /* For the same bindings. The index of an array whose memory this thread has freed, or else `count`. */
 size_t sheaf_find_freed(const sheaf_array *arrays, size_t count);
 
+/* Loads the newest checkpoint that is whole, as sheaf_load or sheaf_read_all does, and stores its
+ * number at *checkpoint. If the file has none at all, that is 0, with SHEAF_OK and no memory touched.
+ *
+ * It passes over only checkpoints that give SHEAF_CORRUPT, and logs each. If none is whole, it gives
+ * SHEAF_CORRUPT. It changes nothing. This job's first save of the file sets aside what was passed
+ * over, so that those numbers can be used again. That is freed only when a save lacks room. */
+int sheaf_resume(sheaf_job *job, const char *file, uint64_t *checkpoint, const sheaf_array *arrays,
+                 size_t count);
+int sheaf_resume_pieces(sheaf_job *job, const char *file, uint64_t *checkpoint,
+                        const sheaf_piece *pieces, size_t count, void *buffer);
+
+/* The numbers of the checkpoints that `file` keeps, the oldest first. This is collective.
+ *
+ * *count says for how many there is room, and is set to how many there are, which may be 0. With
+ * NULL for `numbers`, only *count is set. If they do not fit on some rank, all get SHEAF_INVALID. */
+int sheaf_checkpoints(sheaf_job *job, const char *file, uint64_t *numbers, size_t *count);
+
+/* Finds a checkpoint, or the newest if *checkpoint is 0, and reads none of its cells. This is
+ * collective. It stores the number, and at `arrays`, unless that is NULL, how many arrays it has. */
+int sheaf_find(sheaf_job *job, const char *file, uint64_t *checkpoint, size_t *arrays);
+
+/* Describes an array, counted from 0, of the checkpoint that the last sheaf_find has found. This is
+ * not collective. It sets name, type, order, axes and shape, makes `count` the shape, and all else
+ * zero. The name is valid until the job's next sheaf_find, or until it is left. */
+int sheaf_inquire(sheaf_job *job, size_t index, sheaf_array *array);
+
+/* These three are collective. After SHEAF_PEER_LOST or SHEAF_UNAVAILABLE, the change may have been
+ * made all the same. Each may be repeated.
+ *
+ * sheaf_go_back removes the checkpoints above this one, whose numbers can then be used again. It
+ * removes nothing if this one is damaged, or with SHEAF_CONFLICT if a later one is pinned by hand.
+ * A pinned checkpoint neither expires nor counts as one of those that the file keeps. */
+int sheaf_go_back(sheaf_job *job, const char *file, uint64_t checkpoint);
+int sheaf_pin(sheaf_job *job, const char *file, uint64_t checkpoint);
+int sheaf_unpin(sheaf_job *job, const char *file, uint64_t checkpoint);
+
 /* What a save in the background reads from. */
 enum {
     SHEAF_LEND,    /* the caller's own memory, which must not change until the save has ended */

@@ -35,6 +35,22 @@ class Python(ClusterTest):
             sheaf.load("pond")["height"], 2.0 * np.indices((60, 100))[0], strict=True
         )
 
+    def test_a_job_looks_after_its_own_restart(self):
+        layout = {"t": np.zeros(3)}
+        self.assertEqual((self.job.resume("f", layout), self.job.checkpoints("f")), (0, []))
+        for step in range(1, 5):
+            self.job.save("f", step, {"t": np.full(3, float(step))})
+            if step == 1:
+                self.job.pin("f", 1)
+        self.assertEqual(self.job.checkpoints("f"), [1, 3, 4])
+        self.assertEqual((self.job.resume("f", layout), layout["t"][0]), (4, 4.0))
+        with self.assertRaisesRegex(sheaf.Invalid, "rank 0"):
+            self.job.resume("f", {"t": "no array"})
+        self.job.go_back("f", 1)
+        self.job.unpin("f", 1)
+        cell = np.zeros(1)
+        self.assertEqual((self.job.resume_pieces("f", [(8, 8)], cell), cell[0]), (1, 1.0))
+
     def test_arrays_come_back_as_they_were(self):
         arrays = {type: np.arange(24).astype(type).reshape(2, 3, 4) for type in TYPES}
         arrays |= {"fortran": arrays["f8"].T, "scalar": np.float32(2.5), "empty": np.zeros((0, 3))}

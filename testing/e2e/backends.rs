@@ -84,6 +84,14 @@ in_both_formats! {
         keep_every_pins_the_multiples_as_they_are_saved,
         one_of_many_that_is_unpinned_expires,
         one_checkpoint_is_removed_unless_it_is_the_newest;
+    resuming:
+        a_job_passes_over_damage_and_its_first_save_sets_that_aside,
+        a_file_without_a_whole_checkpoint_is_no_first_run,
+        what_another_job_has_saved_since_is_not_set_aside,
+        what_is_set_aside_is_freed_only_for_lack_of_room,
+        a_job_lists_pins_and_goes_back,
+        survivors_agree_if_a_rank_dies_while_it_resumes,
+        the_calls_for_a_restart_work_in_c;
     compression:
         compressed_saves_are_read_on_every_path,
         a_series_of_fields_is_restarted_on_either_grid;

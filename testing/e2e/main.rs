@@ -53,6 +53,7 @@ mod pins;
 mod quorum;
 mod reconnecting;
 mod regrid;
+mod resuming;
 mod rig;
 mod rollback;
 mod shared_windows;

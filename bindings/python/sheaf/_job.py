@@ -18,7 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _native
-from ._arrays import Arrays, Order, Stored, describe, describe_metadata
+from ._arrays import Arrays, NativeBlock, Order, Stored, describe, describe_metadata
 from ._errors import Error, Expired, Invalid, NotCommitted
 from ._metadata import Attrs, numpy_attrs
 
@@ -207,6 +207,48 @@ class Job:
     def read(self, checkpoint: Checkpoint, pieces: Pieces, buffer: "WriteableBuffer") -> None:
         """Reads (offset, length) pieces of a checkpoint from `find`, back to back into `buffer`."""
         self._together(lambda: self._job.read(checkpoint._pinned, pieces, as_bytes(buffer)))
+
+    def resume(self, file: str, layout: Arrays) -> int:
+        """Fills arrays from the newest checkpoint that is whole, and gives its number.
+
+        That is 0 only if the file has no checkpoint. This job's first save of the file sets aside
+        the damaged ones that were passed over.
+        """
+        interruptions: list[BaseException] = []
+
+        def blocks(found: _native.Pinned) -> list[NativeBlock]:
+            try:
+                return describe(layout, Checkpoint(found).arrays)
+            except (KeyboardInterrupt, SystemExit) as interruption:
+                interruptions.append(interruption)
+                raise ValueError(_refusal(interruption)[0]) from interruption
+
+        try:
+            return self._together(lambda: self._job.resume(file, blocks))
+        finally:
+            # Ctrl-C, or an exit, comes out as itself, so that the program does not run on.
+            if interruptions:
+                raise interruptions[0]
+
+    def resume_pieces(self, file: str, pieces: Pieces, buffer: "WriteableBuffer") -> int:
+        """As `resume`, for (offset, length) pieces that lie back to back in `buffer`."""
+        return self._together(lambda: self._job.resume_pieces(file, pieces, as_bytes(buffer)))
+
+    def checkpoints(self, file: str) -> list[int]:
+        """The numbers of the checkpoints that the file keeps, the oldest first."""
+        return self._together(lambda: self._job.checkpoints(file))
+
+    def go_back(self, file: str, checkpoint: int) -> None:
+        """Removes the checkpoints above this one, as `sheaf rm --after` does."""
+        self._together(lambda: self._job.go_back(file, checkpoint))
+
+    def pin(self, file: str, checkpoint: int) -> None:
+        """Keeps a checkpoint from expiring. It does not count as one of those that are kept."""
+        self._together(lambda: self._job.pin_checkpoint(file, checkpoint))
+
+    def unpin(self, file: str, checkpoint: int) -> None:
+        """Lets a checkpoint expire like any other."""
+        self._together(lambda: self._job.unpin(file, checkpoint))
 
     def leave(self) -> None:
         """Leaves the job, once any save in the background has ended.

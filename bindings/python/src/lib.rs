@@ -81,6 +81,20 @@ fn with_views<T>(
     call(views.collect::<PyResult<_>>()?)
 }
 
+/// The `views` must have been made for writing.
+fn to_fill(views: Vec<View<'_>>) -> Vec<ViewMut<'_>> {
+    // SAFETY: the memory can be written, and the caller is told to leave it alone.
+    views.into_iter().map(|view| unsafe { ViewMut::from_view(view) }).collect()
+}
+
+fn writable_bytes(buffer: &mut PyBuffer<u8>) -> PyResult<&mut [u8]> {
+    Ok(match extent(buffer, true)? {
+        (_, 0) => &mut [],
+        // SAFETY: it is held and writable, and the caller is told to leave it alone.
+        (start, length) => unsafe { std::slice::from_raw_parts_mut(start, length) },
+    })
+}
+
 #[pyclass(frozen)]
 struct Pinned(sheaf::Pinned);
 
@@ -247,6 +261,13 @@ fn refusal(why: String, is_out_of_memory: bool) -> SheafError {
     }
 }
 
+/// What a rank refuses a call with, if preparing it has raised this `error`.
+fn refusal_for(error: &PyErr) -> SheafError {
+    Python::attach(|py| {
+        refusal(error.value(py).to_string(), error.is_instance_of::<PyMemoryError>(py))
+    })
+}
+
 #[pymethods]
 impl Job {
     /// Joins the job in the environment, or else one of a single rank, with this name. That one
@@ -321,9 +342,7 @@ impl Job {
     fn load(&self, py: Python<'_>, pinned: &Pinned, arrays: &Bound<'_, PyAny>) -> PyResult<u64> {
         let arrays = native_blocks(arrays)?;
         with_views(&arrays, true, |views| {
-            // SAFETY: the memory can be written, and the caller is told to leave it alone.
-            let writable = |view| unsafe { ViewMut::from_view(view) };
-            let mut views: Vec<_> = views.into_iter().map(writable).collect();
+            let mut views = to_fill(views);
             self.call(py, |joined| number(joined.job.load_pinned(&pinned.0, &mut views)))
         })
     }
@@ -352,15 +371,56 @@ impl Job {
         py: Python<'_>,
         pinned: &Pinned,
         pairs: &Bound<'_, PyAny>,
-        buffer: PyBuffer<u8>,
+        mut buffer: PyBuffer<u8>,
     ) -> PyResult<u64> {
-        let bytes = match extent(&buffer, true)? {
-            (_, 0) => &mut [],
-            // SAFETY: it is held and writable, and the caller is told to leave it alone.
-            (start, length) => unsafe { std::slice::from_raw_parts_mut(start, length) },
-        };
+        let bytes = writable_bytes(&mut buffer)?;
         let pieces = pieces(pairs)?;
         self.call(py, |joined| number(joined.job.read_pinned(&pinned.0, &pieces, bytes)))
+    }
+
+    /// `describe` gives the blocks to fill from a checkpoint that has been found, or raises.
+    fn resume(&self, py: Python<'_>, file: &str, describe: Py<PyAny>) -> PyResult<u64> {
+        let load = |job: &mut sheaf::Job, found: &sheaf::Pinned| {
+            let described = Python::attach(|py| {
+                native_blocks(&describe.bind(py).call1((Pinned(found.clone()),))?)
+            });
+            let loaded = described.and_then(|arrays| {
+                with_views(&arrays, true, |views| Ok(job.load_pinned(found, &mut to_fill(views))))
+            });
+            // The other ranks are in the load by now.
+            loaded.unwrap_or_else(|error| job.refuse_with(refusal_for(&error)))
+        };
+        self.call(py, |joined| joined.job.resume_with(file, load)).map(|number| number.0)
+    }
+
+    fn resume_pieces(
+        &self,
+        py: Python<'_>,
+        file: &str,
+        pairs: &Bound<'_, PyAny>,
+        mut buffer: PyBuffer<u8>,
+    ) -> PyResult<u64> {
+        let pieces = pieces(pairs)?;
+        let bytes = writable_bytes(&mut buffer)?;
+        self.call(py, |joined| joined.job.resume_pieces(file, &pieces, bytes))
+            .map(|number| number.0)
+    }
+
+    fn checkpoints(&self, py: Python<'_>, file: &str) -> PyResult<Vec<u64>> {
+        let kept = self.call(py, |joined| joined.job.checkpoints(file))?;
+        Ok(kept.into_iter().map(|number| number.0).collect())
+    }
+
+    fn go_back(&self, py: Python<'_>, file: &str, checkpoint: u64) -> PyResult<()> {
+        self.call(py, |joined| joined.job.go_back(file, Checkpoint(checkpoint)))
+    }
+
+    fn pin_checkpoint(&self, py: Python<'_>, file: &str, checkpoint: u64) -> PyResult<()> {
+        self.call(py, |joined| joined.job.pin_checkpoint(file, Checkpoint(checkpoint)))
+    }
+
+    fn unpin(&self, py: Python<'_>, file: &str, checkpoint: u64) -> PyResult<()> {
+        self.call(py, |joined| joined.job.unpin(file, Checkpoint(checkpoint)))
     }
 
     fn refuse(&self, py: Python<'_>, why: String, is_out_of_memory: bool) -> PyResult<u64> {

@@ -28,6 +28,7 @@ use crate::context::Context;
 use crate::events;
 use crate::hold::Hold;
 use crate::known_files::KnownFiles;
+use crate::managing::PassedOver;
 use crate::planner::{LoadPass, Moves, Planner, SavePlan};
 use crate::retry::RetryPolicy;
 use crate::task::PlannedTask;
@@ -79,6 +80,7 @@ pub struct RunningCall<'a> {
     domains: Domains,
     fingerprints: &'a mut Fingerprints,
     known_files: &'a mut KnownFiles,
+    passed_over: &'a mut PassedOver,
     phase_began: Duration,
 }
 
@@ -89,9 +91,10 @@ impl<'a> RunningCall<'a> {
         domains: Domains,
         fingerprints: &'a mut Fingerprints,
         known_files: &'a mut KnownFiles,
+        passed_over: &'a mut PassedOver,
     ) -> Self {
         let phase_began = attempt.context.host.now();
-        Self { attempt, tree, domains, fingerprints, known_files, phase_began }
+        Self { attempt, tree, domains, fingerprints, known_files, passed_over, phase_began }
     }
 
     /// Carries the call out, and gives the outcome that the catalog has recorded.
@@ -153,6 +156,19 @@ impl<'a> RunningCall<'a> {
                 // Only the tree carries the list.
                 Ok(outcome.map(|recorded| Report { arrays, ..recorded }))
             }
+            Intent::Manage { file, request } => {
+                let file = self.attempt.stored_name(&file).await?;
+                let manage =
+                    self.attempt.manage(&file, request, self.known_files, self.passed_over);
+                let mut report = Box::pin(manage).await?;
+                // Only the tree carries the list.
+                let kept = std::mem::take(&mut report.kept);
+                Ok(self
+                    .attempt
+                    .decide(Ok(report))
+                    .await
+                    .map(|recorded| Report { kept, ..recorded }))
+            }
             Intent::Barrier => Ok(self.attempt.decide(Ok(Report::default())).await),
         }
     }
@@ -175,6 +191,7 @@ impl<'a> RunningCall<'a> {
         // Pieces that add up to the whole file leave nothing to inherit, or else overlap.
         let inherits = inherit && summary.bytes < size;
         self.attempt.may_inherit = inherits;
+        Box::pin(self.passed_over.set_aside(&self.attempt, &file, number)).await?;
         let base = self.attempt.open(&file, Purpose::Save(number)).await?.pop();
         self.attempt.lists = vec![sheaf_store::encode_list(&arrays)];
         if self.attempt.format() == Format::Flat && self.domains != Domains::Exchange {

@@ -15,6 +15,7 @@ use crate::call::{Fingerprints, RunningCall};
 use crate::context::Context;
 use crate::events;
 use crate::known_files::KnownFiles;
+use crate::managing::PassedOver;
 use crate::pool::AggregatorPool;
 use crate::tree::JobTree;
 
@@ -27,6 +28,7 @@ pub struct Coordinator {
     compression: Compression,
     fingerprints: Fingerprints,
     known_files: KnownFiles,
+    passed_over: PassedOver,
     /// The wait for a rank in the last call, if the library is to make that call again.
     carried_wait: Option<(Rank, Duration)>,
 }
@@ -48,6 +50,7 @@ impl Coordinator {
             compression: Compression::Off,
             fingerprints,
             known_files: KnownFiles::default(),
+            passed_over: PassedOver::default(),
             carried_wait: None,
         }
     }
@@ -78,6 +81,7 @@ impl Coordinator {
             self.domains,
             &mut self.fingerprints,
             &mut self.known_files,
+            &mut self.passed_over,
         );
         let outcome = tokio::select! {
             biased;
@@ -104,7 +108,8 @@ impl Coordinator {
         if let Some(context) = self.context.renewed().await {
             let renewed = Self::new(context, self.pool.nodes(), self.silence, self.domains);
             let known_files = std::mem::take(&mut self.known_files);
-            *self = Self { known_files, ..renewed.compressing(self.compression) };
+            let passed_over = std::mem::take(&mut self.passed_over);
+            *self = Self { known_files, passed_over, ..renewed.compressing(self.compression) };
         }
     }
 }

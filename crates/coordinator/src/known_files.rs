@@ -34,6 +34,12 @@ impl KnownFiles {
         }
     }
 
+    /// Lets the job's next save of `file` inherit from whatever is newest then. Call this when the job
+    /// itself has gone back, or has been told that the file has no checkpoint.
+    pub fn forget(&mut self, file: &FileName) {
+        self.0.remove(file);
+    }
+
     /// Refuses to let the open `attempt` inherit from `file`, if that has lost what the job knows.
     pub async fn check(&self, attempt: &Attempt<'_>, file: &FileName) -> Result<(), SheafError> {
         match self.0.get(file) {

@@ -26,6 +26,7 @@ mod late_seal;
 mod lease;
 mod lost_run;
 mod maintenance;
+mod managing;
 mod naming;
 mod open;
 mod pins;

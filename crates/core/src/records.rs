@@ -8,6 +8,7 @@
 
 mod numbers;
 mod pins;
+mod set_aside;
 
 use std::collections::BTreeSet;
 use std::num::NonZero;
@@ -280,6 +281,8 @@ pub struct File {
     pub policy: Option<FilePolicy>,
     /// On servers, the highest `SHEAF_KEEP` that it was saved with while the cluster's number was no lower.
     pub least_keep: u32,
+    /// On servers, whether it only holds what a job has [set aside](Self::set_aside) from another file.
+    pub is_set_aside: bool,
     /// Who uses it, if it is a draft.
     pub draft: Option<DraftRecord>,
     /// In a folder, the checkpoints whose descriptions cannot be read, oldest first. Not stored.
@@ -447,6 +450,7 @@ impl File {
             // A revision may be a copy of a pinned checkpoint's record.
             self.checkpoints.iter_mut().chain([&mut new]).for_each(|revision| revision.pin = None);
         }
+        self.is_set_aside = false;
         self.expire_under(&new, keep);
         self.checkpoints.push(new);
         if self.checkpoints.len() > MAX_KEPT || stored_size(self) > MAX_RECORD {
@@ -493,6 +497,20 @@ impl File {
         after: Option<Checkpoint>,
         seen: &Self,
     ) -> Result<bool, SheafError> {
+        let is_due = self.ends_as_seen(name, after, seen)?;
+        if let Some(number) = after.filter(|_| is_due) {
+            self.check_no_pin_after(name, number)?;
+        }
+        Ok(is_due)
+    }
+
+    /// As [`Self::is_removal_due`], for a change that no pin stops.
+    pub fn ends_as_seen(
+        &self,
+        name: &FileName,
+        after: Option<Checkpoint>,
+        seen: &Self,
+    ) -> Result<bool, SheafError> {
         if let Some(number) = after {
             let target = seen.begin(name, Purpose::Load(Some(number)))?.remove(0);
             if !self.identities().any(|it| may_be(it, (number, Some(target.attempt)))) {
@@ -502,7 +520,6 @@ impl File {
         // All the others were committed before the newest.
         let Some(newest) = self.identities().max() else { return Ok(true) };
         if seen.identities().any(|it| may_be(newest, it)) {
-            after.map_or(Ok(()), |number| self.check_no_pin_after(name, number))?;
             return Ok(true);
         }
         let mut doomed = seen.identities().filter(|(number, _)| Some(*number) > after);
@@ -512,7 +529,8 @@ impl File {
         Ok(false)
     }
 
-    fn identities(&self) -> impl Iterator<Item = Identity> {
+    /// Its checkpoints, and then those that are damaged.
+    pub fn identities(&self) -> impl Iterator<Item = Identity> {
         let whole = self.checkpoints.iter().map(|kept| (kept.number, Some(kept.attempt)));
         whole.chain(self.damaged.iter().map(|(number, _)| (*number, None)))
     }

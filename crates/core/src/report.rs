@@ -22,7 +22,10 @@ pub struct Report {
     pub saved_by: Option<AttemptId>,
     /// Its arrays, if the call only looked for the checkpoint. They are never stored with the report.
     pub arrays: Contents,
-    /// Whether the call has found any [`Self::arrays`] or attributes. A rank that learns the outcome from
+    /// The numbers of the file's checkpoints, if the call asked for them. They are never stored either.
+    #[doc(hidden)]
+    pub kept: Vec<Checkpoint>,
+    /// Whether the call has found any [`Self::arrays`], attributes or [`Self::kept`]. A rank that learns the outcome from
     /// the catalog has only this.
     #[doc(hidden)]
     pub has_list: bool,
@@ -57,7 +60,7 @@ pub struct Report {
 }
 
 /// The parts of a report that may be too long for one message.
-pub type ReportLists = (Contents, Option<Arc<Inventory>>);
+pub type ReportLists = (Contents, Option<Arc<Inventory>>, Vec<Checkpoint>);
 
 impl Report {
     /// What a save's [bytes](Self::bytes) take in storage, without parity.
@@ -68,13 +71,13 @@ impl Report {
     /// Leaves it without its lists.
     #[doc(hidden)]
     pub fn take_lists(&mut self) -> ReportLists {
-        (std::mem::take(&mut self.arrays), self.inventory.take())
+        (std::mem::take(&mut self.arrays), self.inventory.take(), std::mem::take(&mut self.kept))
     }
 
-    /// Whether the call has found arrays which have not reached this process.
+    /// Whether the call has found lists which have not reached this process.
     #[doc(hidden)]
     pub fn lacks_list(&self) -> bool {
-        self.has_list && self.arrays == Contents::default()
+        self.has_list && self.arrays == Contents::default() && self.kept.is_empty()
     }
 }
 

@@ -53,6 +53,49 @@ pub enum Intent {
     },
     /// Do nothing. It succeeds only if no rank has refused, so all learn that all have what they need.
     Barrier,
+    /// Ask about a file's checkpoints, or change which of them it keeps.
+    Manage {
+        /// The file.
+        file: FileName,
+        /// What is to be done.
+        request: Request,
+    },
+}
+
+/// What a job may ask of a file without moving any of its bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Give the numbers of its checkpoints.
+    List,
+    /// The same, for a job that has found the newest damaged, and will try the others in turn.
+    ListToResume,
+    /// Note that the job has resumed from the newest checkpoint, or from nothing.
+    Resumed {
+        /// Whether any rank has read any bytes.
+        has_read: bool,
+    },
+    /// Note that the job has resumed from this one, since all later ones in its last list are damaged.
+    PassedOverAllAfter(Checkpoint),
+    /// Remove all checkpoints after this one.
+    GoBack(Checkpoint),
+    /// Pin this checkpoint.
+    Pin(Checkpoint),
+    /// Let this checkpoint expire like any other.
+    Unpin(Checkpoint),
+}
+
+impl fmt::Display for Request {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::List => write!(formatter, "lists the checkpoints of"),
+            Self::ListToResume | Self::Resumed { .. } | Self::PassedOverAllAfter(_) => {
+                write!(formatter, "resumes from")
+            }
+            Self::GoBack(number) => write!(formatter, "goes back to checkpoint {number} of"),
+            Self::Pin(number) => write!(formatter, "pins checkpoint {number} of"),
+            Self::Unpin(number) => write!(formatter, "unpins checkpoint {number} of"),
+        }
+    }
 }
 
 checked! {
@@ -79,6 +122,7 @@ impl fmt::Display for Intent {
             Self::Load { file, number: None, .. } => {
                 write!(formatter, "reads the newest checkpoint of {file}")
             }
+            Self::Manage { file, request } => write!(formatter, "{request} {file}"),
             Self::Barrier => write!(formatter, "has only looked for a checkpoint"),
         }
     }

@@ -36,6 +36,7 @@ use sheaf_net::{Backoff, InjectedBug, Step};
 use super::afresh::{TRIES_AGAINST_TIDYING, unless_absent};
 use super::displace::is_displaced;
 use super::flat::{Commit, Staged, sort_for_deletion};
+use super::passed_over::Fate;
 use super::runs::{Proposal, Verdict};
 use super::work::Work;
 use super::{Checkpoints, Folder};
@@ -65,6 +66,8 @@ pub struct Change {
     has_made_home: bool,
     /// How long it waits for one holder of the turn.
     pub(super) patience: Duration,
+    /// What becomes of the checkpoints that it takes away.
+    pub(super) fate: Fate,
     /// What it has staged for a flat file, if this process has begun it.
     pub(super) staged: Arc<OnceLock<Staged>>,
     /// Whether this process has given the flat file's name to its image.
@@ -95,6 +98,7 @@ impl Folder {
             work: work_dir(file),
             has_made_home: false,
             patience: timeouts::FOLDER_TURN,
+            fate: Fate::Deleted,
             staged: Arc::default(),
             has_placed_image: Arc::default(),
             vetted: Arc::default(),
@@ -192,7 +196,9 @@ impl Folder {
                 self.sync_unless_removed(&checkpoints.dir).await?;
             }
             for name in removed {
-                self.rename_once(&format!("{dir}/{name}"), &self.new_trash(work)).await?;
+                let path = format!("{dir}/{name}");
+                checkpoints.finish_setting_aside(&path, &name[REMOVED.len()..]).await?;
+                self.rename_once(&path, &self.new_trash(work)).await?;
             }
             sort_for_deletion(&mut staged);
             for name in staged {
@@ -587,7 +593,7 @@ impl Change {
 
     /// Takes a checkpoint's directory away, if this change still has the turn.
     pub(super) async fn remove_checkpoint(&self, number: Checkpoint) -> Result<(), SheafError> {
-        self.remove(&self.checkpoints.dir_of(number), &number.to_string()).await
+        self.remove(&self.checkpoints.dir_of(number), &self.fate.label(number)).await
     }
 
     /// Takes `path` away, if this change still has the turn. `label` tells it from all else that

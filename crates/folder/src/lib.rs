@@ -10,6 +10,7 @@
 //! | what it inherits is checked | [`inherited`] |
 //! | old ones expire, and one that is in doubt does not count towards `keep` | [`expiry`], [`doubt`] |
 //! | some are pinned, and those that were copied in count as such | [`pins`], [`survey`] |
+//! | damaged ones that a job has passed over are set aside | [`passed_over`] |
 //! | a save gets past a storage target that is stuck | [`stuck`], [`outlines`] |
 //! | one process at a time changes a file, although any may die or pause | [`change`], [`aside`] |
 //! | all ranks get one outcome | [`runs`], [`messages`], [`spare`], [`refusal`], [`unannounced`] |
@@ -56,6 +57,7 @@ mod objects;
 mod outlines;
 mod overdue;
 mod ownership;
+mod passed_over;
 mod pins;
 mod read_back;
 mod reader;

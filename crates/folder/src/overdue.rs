@@ -26,7 +26,8 @@ fn is_worth_repeating(error: &SheafError) -> bool {
 }
 
 impl Folder {
-    /// Does what the last commit of each file has left undone, for a job with these `options`.
+    /// Does what the last commit of each file has left undone, for a job with these `options` that has found
+    /// no room. It also frees what has been set aside.
     pub async fn expire_overdue(&self, options: FolderOptions) {
         let folder = self.clone();
         // In the background, since a change that is dropped halfway would keep its turn.
@@ -57,6 +58,9 @@ impl Folder {
             }
             folder.overdue_searches_begun.fetch_add(1, Relaxed);
             for file in files {
+                if let Err(why) = folder.checkpoints(&file)?.free_set_aside().await {
+                    tracing::info!("what was set aside of {file} cannot be freed: {why}");
+                }
                 if let Err(why) = folder.expire_overdue_of(&file, options).await {
                     tracing::info!("old checkpoints of {file} are left to its next save: {why}");
                     has_failed |= is_worth_repeating(&why);

@@ -10,7 +10,7 @@ use std::num::NonZero;
 
 use futures::future::OptionFuture;
 use sheaf_core::folder::{
-    DESCRIPTION, Description, Format, Found, Ticket, keep_note, parse_keep_note,
+    DESCRIPTION, Description, Format, Found, SET_ASIDE, Ticket, keep_note, parse_keep_note,
     parse_unpinned_note,
 };
 use sheaf_core::records::{File, Identity, KeptCheckpoint, changed_during_removal};
@@ -24,6 +24,7 @@ use super::checkpoints::numbers_in;
 use super::flat::Commit;
 use super::inherited::read_through;
 use super::objects::for_all;
+use super::passed_over::Fate;
 use super::runs::Verdict;
 
 fn turn_lost() -> SheafError {
@@ -39,13 +40,25 @@ impl Folder {
         after: Option<Checkpoint>,
         seen: &File,
     ) -> Result<(), SheafError> {
+        self.take_away(file, after, seen, Fate::Deleted).await
+    }
+
+    /// As [`Self::remove`], which gives the checkpoints this `fate`.
+    pub(super) async fn take_away(
+        &self,
+        file: &FileName,
+        after: Option<Checkpoint>,
+        seen: &File,
+        fate: Fate,
+    ) -> Result<(), SheafError> {
         let home = self.checkpoints(file)?.dir;
         // A change would make the directories that lead to a mistyped name.
         if *seen == File::default() && !self.exists(&home).await? {
             return Ok(());
         }
         // This is asked again in the turn. A command with nothing to do must not wait for that.
-        let look = self.no_change(file)?;
+        let mut look = self.no_change(file)?;
+        look.fate = fate;
         if !look.is_removal_due(after, seen).await? {
             return Ok(());
         }
@@ -58,9 +71,12 @@ impl Folder {
         let goal = OptionFuture::from(after.map(|number| look.open_whole(number))).await;
         let goal =
             look.unless_changed(after, seen, goal.transpose()).await.map_err(blame_change)?;
-        let remove = async |change: Change| match &goal {
-            Some(goal) => change.go_back_to(goal, seen).await.map_err(blame_change),
-            None => change.remove_all(seen).await,
+        let remove = async |mut change: Change| {
+            change.fate = fate;
+            match &goal {
+                Some(goal) => change.go_back_to(goal, seen).await.map_err(blame_change),
+                None => change.remove_all(seen).await,
+            }
         };
         // All of it is repeated, since a flat file needs more room after the change has begun.
         let removed = self.with_room_to_remove(|| self.try_change_alone(file, &remove)).await;
@@ -204,7 +220,10 @@ impl Change {
         seen: &File,
     ) -> Result<bool, SheafError> {
         let now = self.checkpoints.record().await?;
-        let is_due = now.is_removal_due(&self.checkpoints.file, after, seen)?;
+        let is_due = match self.fate {
+            Fate::Deleted => now.is_removal_due(&self.checkpoints.file, after, seen)?,
+            Fate::SetAside => now.ends_as_seen(&self.checkpoints.file, after, seen)?,
+        };
         if !is_due {
             // Whoever has removed what was seen may not have synced that yet.
             self.folder.sync_unless_removed(&self.checkpoints.dir).await?;
@@ -266,6 +285,9 @@ impl Change {
         for note in names.iter().filter(is_note) {
             self.remove(&format!("{}/{note}", self.checkpoints.dir), note).await?;
         }
+        if names.iter().any(|name| name == SET_ASIDE) {
+            self.remove(&self.checkpoints.set_aside_dir(), SET_ASIDE).await?;
+        }
         // The oldest first, or a crash would make an older checkpoint the newest.
         self.remove_in_order(numbers_in(&names)).await?;
         // If another has ended the turn, what has gone may have expired under a save that inherits it.
@@ -285,14 +307,20 @@ impl Change {
         self.check_removable(Some(number)).await?;
         let format = description.policy.format;
         let is_flat = seen.policy.map_or(format, |policy| policy.format) == Format::Flat;
+        if self.fate == Fate::SetAside {
+            self.prepare_to_set_aside().await?;
+        }
         if format == Format::Flat {
+            if self.fate == Fate::SetAside {
+                self.vet_image_above(number).await?;
+            }
             if !self.owns_target().await? {
                 return Err(self.foreign_target());
             }
             self.stage_checkpoint(kept).await?;
         } else if is_flat && matches!(self.own_target().await?, Some(Some(_))) {
             return Err(self.has_no_image(number));
-        } else {
+        } else if self.fate == Fate::Deleted {
             self.check_segments(kept).await?;
         }
         self.take_turn(|| ready(Ok(()))).await?;

@@ -122,6 +122,7 @@ impl TryFrom<ReportSchema> for Report {
             file_size: report.file_size,
             saved_by: optional(report.saved_by, "attempt")?,
             arrays: Default::default(),
+            kept: Vec::new(),
             has_list: report.has_list,
             bytes: report.bytes,
             shrinkage: metrics.shrinkage,

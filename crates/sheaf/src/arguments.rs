@@ -4,7 +4,7 @@
 //! agree.
 
 use sheaf_core::arrays::{Contents, Declaration};
-use sheaf_core::summary::Intent;
+use sheaf_core::summary::{Intent, Request};
 use sheaf_core::{Checkpoint, FileName, MAX_FILE_SIZE, SheafError, Status};
 
 use crate::Pinned;
@@ -57,6 +57,8 @@ pub enum CallArguments<'a> {
     },
     /// Read this very checkpoint.
     LoadPinned(&'a Pinned),
+    /// Ask about a file's checkpoints, or change which of them it keeps.
+    Manage(&'a str, Request),
     /// Do nothing, but learn that no rank has refused.
     Barrier,
     /// Save to a draft, or read from one. The library has made the arguments itself.
@@ -127,6 +129,9 @@ impl CallArguments<'_> {
                 saved_by: *saved_by,
                 only_finds: false,
             }),
+            Self::Manage(file, request) => {
+                Ok(Intent::Manage { file: FileName::new(file)?, request })
+            }
             Self::Barrier => Ok(Intent::Barrier),
             Self::Draft(intent) => Ok(intent.clone()),
         }

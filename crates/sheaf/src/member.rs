@@ -158,7 +158,10 @@ impl Member {
             Err(error) => return self.enter(Some(Err(error))).await,
         };
         let direction = match summary.intent {
-            Intent::Save { .. } | Intent::SaveArrays { .. } | Intent::Barrier => Direction::Take,
+            Intent::Save { .. }
+            | Intent::SaveArrays { .. }
+            | Intent::Manage { .. }
+            | Intent::Barrier => Direction::Take,
             Intent::Load { .. } => Direction::Give,
         };
         self.offer_cores(summary.bytes).await;
@@ -206,7 +209,9 @@ impl Member {
             Intent::Load { .. } if source.infallible().is_none() => {
                 (MAX_FILE_SIZE, Overlaps::Refuse)
             }
-            Intent::Load { .. } | Intent::Barrier => (MAX_FILE_SIZE, Overlaps::Allow),
+            Intent::Load { .. } | Intent::Manage { .. } | Intent::Barrier => {
+                (MAX_FILE_SIZE, Overlaps::Allow)
+            }
         };
         let digest = layout.digest();
         // The old table is dropped before a new one is built.

@@ -122,7 +122,7 @@ pub(crate) async fn receive_outcome<F: Future<Output = Option<Bytes>>>(
     let mut report = sent.outcome?;
     let Some(length) = sent.lists_in_pages else { return Ok(report) };
     match fetch::<ReportLists, _>(Paged::Lists(call), length, ask).await {
-        Ok(lists) => (report.arrays, report.inventory) = lists.unwrap_or_default(),
+        Ok(lists) => (report.arrays, report.inventory, report.kept) = lists.unwrap_or_default(),
         Err(why) => tracing::warn!("{why}"),
     }
     Ok(report)

@@ -66,6 +66,27 @@ impl Ledger {
         self.edit_file(name, |file| file.remove(name, after, seen)).await
     }
 
+    /// Applies [`File::set_aside`], and makes the file `aside` in the same change.
+    pub async fn set_aside(
+        &self,
+        name: &FileName,
+        number: Checkpoint,
+        seen: &File,
+        aside: &FileName,
+    ) -> Result<Result<(), SheafError>, CatalogError> {
+        self.try_change(&[Key::file(name).into(), Key::file(aside).into()], |transaction| {
+            transaction.needs = Some(Copies::Durable);
+            let mut file = transaction.get(&Key::file(name))?.unwrap_or_default();
+            let moved = file.set_aside(name, number, seen);
+            if let Ok(Some(moved)) = &moved {
+                transaction.put_file(name, &file);
+                transaction.put_file(aside, moved);
+            }
+            Ok(moved.map(drop))
+        })
+        .await
+    }
+
     /// Changes a file's record by a `rule` that is safe to repeat, and gives the rule's result.
     pub async fn edit_file(
         &self,

@@ -233,6 +233,16 @@ pub trait Backend: Drafts + Readers {
         seen: Option<&File>,
     ) -> Result<(), SheafError>;
 
+    /// Goes back to checkpoint `number` of a file, for a save that has yet to open. The later checkpoints
+    /// must be those that its job has `seen`. They are kept until a save lacks room. This says where.
+    async fn set_aside(
+        &self,
+        attempt: &Attempt<'_>,
+        name: &FileName,
+        number: Checkpoint,
+        seen: &File,
+    ) -> Result<String, SheafError>;
+
     /// Gives checkpoint `number` of a file a `pin`, or none.
     async fn set_pin(
         &self,

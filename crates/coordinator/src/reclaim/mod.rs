@@ -55,6 +55,23 @@ impl Context {
         self.backend.make_room(self, attempt, revoked, is_first_try).await
     }
 
+    /// Removes the files of damaged checkpoints that jobs have set aside.
+    async fn remove_set_aside(&self) -> Result<(), SheafError> {
+        let files = self.snapshot().await?.files;
+        for name in files.iter().filter(|(_, file)| file.may_yield_room()).map(|(name, _)| name) {
+            tracing::warn!("removing {name} for lack of room");
+            let remove = |file: &mut File| {
+                // Somebody may have pinned it, or saved to it, since.
+                if file.may_yield_room() {
+                    *file = File::default();
+                }
+                Ok(())
+            };
+            self.ledger.edit_file(name, remove).await??;
+        }
+        Ok(())
+    }
+
     /// As [`Self::make_room`], on servers.
     pub(crate) async fn reclaim_for(
         &self,
@@ -62,6 +79,10 @@ impl Context {
         revoked: &BTreeSet<Epoch>,
         is_first_try: bool,
     ) -> Result<(), SheafError> {
+        // The first try may make enough room without it.
+        if !is_first_try && let Err(why) = self.remove_set_aside().await {
+            tracing::info!("what was set aside cannot be freed: {why}");
+        }
         let mut state = ReclaimState::default();
         self.reclaim_round(&mut state, Scope::Cluster, Duration::ZERO).await?;
         let own = Scope::RevokedEpochs(attempt, revoked.clone());

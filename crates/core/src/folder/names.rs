@@ -9,6 +9,7 @@
 //! | `FILE.sheaf/N/damaged@ATTEMPT` | a note that somebody has met rot in this checkpoint |
 //! | `FILE.sheaf/sheaf-keep-N` | an empty file: what going back has removed had raised `keep` to N |
 //! | `FILE.sheaf/sheaf-unpinned-N` | a note that N has been unpinned, whatever later descriptions say |
+//! | `FILE.sheaf/set-aside/N@*/` | a damaged checkpoint that a job has passed over. No restart needs it |
 //! | `FILE` | the newest checkpoint of a flat file: a hard link to its image |
 //! | `FILE.sheaf.json` | where its named arrays are, if it has had any |
 //!
@@ -66,6 +67,8 @@ pub const OLD_CATALOG_DIR: &str = ".sheaf/catalog";
 pub const CHECKPOINTS_SUFFIX: &str = ".sheaf";
 /// The name of a file's [directory of work](work_dir), beside its checkpoints.
 pub const WORK: &str = ".work";
+/// The name of the directory, beside a file's checkpoints, of those that jobs have passed over.
+pub const SET_ASIDE: &str = "set-aside";
 /// The name of a file's [directory of drafts](drafts_dir), in that of its work.
 pub const DRAFTS: &str = "drafts";
 /// Added to the name of a flat file, this gives the name of the list of its arrays.

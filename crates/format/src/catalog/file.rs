@@ -34,6 +34,9 @@ pub struct FileSchema {
     draft: Option<DraftSchema>,
     #[prost(uint32, tag = 5)]
     least_keep: u32,
+    /// An earlier program takes the file for an ordinary one, and so only keeps it for longer.
+    #[prost(bool, tag = 30)]
+    is_set_aside: bool,
 }
 
 #[derive(Message)]
@@ -251,6 +254,7 @@ impl Stored for File {
             policy: self.policy.map(Into::into),
             draft: self.draft.as_ref().map(Into::into),
             least_keep: self.least_keep,
+            is_set_aside: self.is_set_aside,
         }
     }
 
@@ -260,6 +264,7 @@ impl Stored for File {
             expired: decode_series(&file.expired, MAX_SERIES)?,
             policy: optional(file.policy, "policy")?,
             least_keep: file.least_keep,
+            is_set_aside: file.is_set_aside,
             draft: optional(file.draft, "draft")?,
             damaged: Vec::new(),
         })

@@ -104,6 +104,10 @@ impl Golden {
         assert_eq!(description.encode()[2], 3);
         self.check("description-pinned", description);
 
+        self.check(
+            "file-set-aside",
+            sheaf_core::records::File { is_set_aside: true, ..samples::file() },
+        );
         let mut pinned = samples::file();
         pinned.checkpoints[0].pin = Some(Pin::KeepEvery);
         let mut unpinned = samples::file();

@@ -129,6 +129,7 @@ pub fn report() -> Report {
         file_size: 4_000_000_000_000,
         saved_by: Some(attempt(7)),
         arrays: Contents::default(),
+        kept: Vec::new(),
         has_list: false,
         bytes: 3_000_000_000,
         shrinkage: 0,
@@ -173,6 +174,7 @@ pub fn file() -> File {
     File {
         draft: None,
         least_keep: 0,
+        is_set_aside: false,
         checkpoints: vec![
             kept(50),
             KeptCheckpoint { arrays: RecordedArrays(arrays()), ..kept(60) },
@@ -248,6 +250,7 @@ pub fn folder_file(format: Format) -> File {
         policy,
         draft: None,
         least_keep: 0,
+        is_set_aside: false,
         damaged: Vec::new(),
     }
 }

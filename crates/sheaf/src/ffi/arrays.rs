@@ -2,17 +2,17 @@
 //!
 //! [`CArray`] has the layout of the header's `sheaf_array`, and must be changed with it.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ops::Range;
 
-use sheaf_core::arrays::{Block, MAX_AXES, Order};
+use sheaf_core::arrays::{Array, Block, MAX_AXES, Order};
 use sheaf_core::table::MAX_BUFFER;
 use sheaf_core::{Checkpoint, Piece, SheafError, Status};
 use sheaf_export::c_function;
 use sheaf_net::{find_freed, is_on_stack, is_readable, is_static_or_on_stack};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::convert::{element, exclusive, guarded, list, text, the_job};
+use super::convert::{element, element_number, exclusive, guarded, list, text, the_job};
 use super::metadata::{CMetadata, copy_metadata};
 use crate::blocks::{ensure_room_for_blocks, invalid};
 use crate::log::log_error;
@@ -20,7 +20,7 @@ use crate::{Buffers, Job, Saving, View, ViewMut};
 
 /// `sheaf_array`.
 #[repr(C)]
-struct CArray {
+pub(super) struct CArray {
     name: *const c_char,
     data: *mut c_void,
     element: c_int,
@@ -36,6 +36,26 @@ struct CArray {
 }
 
 impl CArray {
+    /// The block that is all of `array`, without any memory.
+    pub(super) fn whole(name: &CStr, array: &Array) -> Self {
+        let mut shape = [0; MAX_AXES];
+        shape.iter_mut().zip(&array.shape).for_each(|(length, stored)| *length = *stored);
+        Self {
+            name: name.as_ptr(),
+            data: std::ptr::null_mut(),
+            element: element_number(array.element),
+            order: (array.order == Order::Fortran).into(),
+            axes: array.shape.len() as c_int,
+            replicated: 0,
+            shape,
+            start: [0; MAX_AXES],
+            count: shape,
+            halo_before: [0; MAX_AXES],
+            halo_after: [0; MAX_AXES],
+            refusal: std::ptr::null(),
+        }
+    }
+
     unsafe fn block(&self) -> Result<Block, String> {
         // SAFETY: the header requires a terminated string, if anything.
         let name = unsafe { text(self.name, "array name") }?;
@@ -76,15 +96,15 @@ impl CArray {
 }
 
 /// The arguments that every call on arrays has.
-struct ArrayArguments<'a> {
-    file: &'a str,
+pub(super) struct ArrayArguments<'a> {
+    pub file: &'a str,
     blocks: Vec<(Block, *mut c_void)>,
 }
 
 impl ArrayArguments<'_> {
     /// # Safety
     /// The header's requirements hold for as long as this is used.
-    unsafe fn new(
+    pub unsafe fn new(
         file: *const c_char,
         arrays: *const CArray,
         count: usize,
@@ -109,6 +129,12 @@ impl ArrayArguments<'_> {
             }
         });
         views.collect()
+    }
+
+    /// The same for a load.
+    pub fn views_to_fill(&self) -> Vec<ViewMut<'_>> {
+        // SAFETY: the header requires memory that can be written, and is left alone.
+        self.views().into_iter().map(|view| unsafe { ViewMut::from_view(view) }).collect()
     }
 }
 
@@ -176,9 +202,7 @@ unsafe extern "C" fn sheaf_load(
             (Err(error), _) => job.refuse_with(error),
             (_, None) => job.refuse("its checkpoint pointer is null"),
             (Ok(arguments), Some(number)) => {
-                // SAFETY: the header requires memory that can be written, and is left alone.
-                let writable = |view| unsafe { ViewMut::from_view(view) };
-                let mut views: Vec<_> = arguments.views().into_iter().map(writable).collect();
+                let mut views = arguments.views_to_fill();
                 job.load(arguments.file, (*number > 0).then_some(Checkpoint(*number)), &mut views)
                     .inspect(|report| *number = report.checkpoint.0)
             }

@@ -74,6 +74,11 @@ pub fn element(number: c_int) -> Option<Element> {
     (1..).zip(Element::ALL).find_map(|(known, element)| (known == number).then_some(element))
 }
 
+/// The reverse of [`element`].
+pub fn element_number(of: Element) -> c_int {
+    (1..=c_int::from(u8::MAX)).find(|number| element(*number) == Some(of)).unwrap_or_default()
+}
+
 #[c_function(on_panic = c"an internal error in Sheaf".as_ptr())]
 extern "C" fn sheaf_last_error() -> *const c_char {
     last_error::message()

@@ -110,7 +110,7 @@ unsafe fn loaded<'a>(job: *mut Job) -> Result<&'a Metadata, SheafError> {
 }
 
 /// Stores `items` at `into`, if `count` says that they fit, and then their number in `count`.
-unsafe fn copy_out<T: Copy>(
+pub(super) unsafe fn copy_out<T: Copy>(
     items: &[T],
     into: *mut c_void,
     count: *mut usize,

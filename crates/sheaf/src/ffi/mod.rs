@@ -8,6 +8,7 @@
 mod arrays;
 mod convert;
 mod metadata;
+mod restart;
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::hint::black_box;

@@ -13,14 +13,14 @@ use crate::{CallArguments, Pinned, View, ViewMut};
 
 /// A load of the newest is tried so often, or a job that keeps saving could keep it from ever ending.
 /// It is a count and no time, so that all ranks stop together.
-const MOST_TRIES: usize = 5;
+pub(super) const MOST_TRIES: usize = 5;
 
 /// What to report of an `error` in a load, whose earlier try may have filled some memory before its
-/// `expiry`. On the statuses that leave memory untouched, a model goes on with its initial fields.
-fn after(expiry: &Option<SheafError>, error: SheafError) -> SheafError {
-    match expiry {
-        Some(expiry) if matches!(error.status, Status::Invalid | Status::NotCommitted) => {
-            Status::Expired.because(format!("{}, and then: {}", expiry.message, error.message))
+/// `failure`. On the statuses that leave memory untouched, a model goes on with its initial fields.
+pub(super) fn after(failure: &Option<SheafError>, error: SheafError) -> SheafError {
+    match failure {
+        Some(failure) if matches!(error.status, Status::Invalid | Status::NotCommitted) => {
+            failure.status.because(format!("{}, and then: {}", failure.message, error.message))
         }
         _ => error,
     }
@@ -96,7 +96,7 @@ impl Job {
         Ok(Pinned { file: file.to_owned(), number, size, arrays: report.arrays, saved_by })
     }
 
-    fn call_without_pieces(&mut self, arguments: CallArguments<'_>) -> Outcome {
+    pub(super) fn call_without_pieces(&mut self, arguments: CallArguments<'_>) -> Outcome {
         // SAFETY: there are no pieces, so no memory is touched.
         unsafe { self.call(arguments, &[], [0_u8; 0].as_mut_ptr(), 0) }
     }

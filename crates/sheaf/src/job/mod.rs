@@ -6,12 +6,14 @@
 
 mod arrays;
 mod background;
+mod restart;
 
+use std::ffi::CString;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
-use sheaf_core::arrays::Contents;
+use sheaf_core::arrays::{Array, Contents};
 use sheaf_core::layout::Layout;
 use sheaf_core::table::MAX_BUFFER;
 use sheaf_core::{Checkpoint, Outcome, Piece, Rank, SheafError, Status};
@@ -35,6 +37,8 @@ pub struct Job {
     array_saver: Arc<ArraySaver>,
     /// The arrays and metadata of the checkpoint that was loaded last, if that load succeeded.
     pub(crate) loaded: Option<Contents>,
+    /// The arrays that C has found last, for it to inquire about.
+    pub(crate) found: Option<Vec<(CString, Array)>>,
     /// Whether C has it in a call. Only there can a second begin, from a signal's handler.
     pub(crate) is_in_call: Arc<AtomicBool>,
     settings: Settings,
@@ -81,6 +85,7 @@ impl Job {
             runtime: Arc::new(runtime),
             array_saver: Arc::new(ArraySaver::new(settings.rank, settings.size)),
             loaded: None,
+            found: None,
             is_in_call: Arc::default(),
             settings: settings.clone(),
             spare: Arc::new(spare),

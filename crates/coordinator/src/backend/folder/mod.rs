@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use sheaf_catalog::Recollection;
 use sheaf_core::draft::{DraftOrigin, Lineage};
 use sheaf_core::expiry::Pin;
-use sheaf_core::folder::Found;
+use sheaf_core::folder::{CHECKPOINTS_SUFFIX, Found, SET_ASIDE};
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::message::job::RollCall;
 use sheaf_core::records::{File, Identity, KeptCheckpoint, Numbers, Purpose, RunOutcomes};
@@ -526,6 +526,18 @@ impl Backend for InFolder {
         }
         self.folder.sweep().await.ok();
         removed
+    }
+
+    async fn set_aside(
+        &self,
+        attempt: &Attempt<'_>,
+        name: &FileName,
+        number: Checkpoint,
+        seen: &File,
+    ) -> Result<String, SheafError> {
+        self.record_run(attempt).await?;
+        attempt.retrying(|| self.folder.set_aside(name, number, seen)).await?;
+        Ok(format!("{name}{CHECKPOINTS_SUFFIX}/{SET_ASIDE}/"))
     }
 
     async fn set_pin(

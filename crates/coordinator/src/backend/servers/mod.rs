@@ -299,6 +299,19 @@ impl Backend for OnServers {
         context.reclaim_removed(&file).await
     }
 
+    async fn set_aside(
+        &self,
+        attempt: &Attempt<'_>,
+        name: &FileName,
+        number: Checkpoint,
+        seen: &File,
+    ) -> Result<String, SheafError> {
+        let context = attempt.context;
+        let aside = name.set_aside_by(attempt.id)?;
+        context.retry_catalog(|| context.ledger.set_aside(name, number, seen, &aside)).await??;
+        Ok(format!("the file {aside}"))
+    }
+
     async fn set_pin(
         &self,
         context: &Context,

@@ -1,0 +1,130 @@
+//! The calls by which a job looks after its own restart: listing, going back, pinning, and the root's part
+//! in resuming.
+//!
+//! Resuming changes nothing. The root only remembers which damaged checkpoints the job has passed over, and
+//! the job's first save of that file sets exactly those aside.
+
+use std::collections::BTreeMap;
+
+use sheaf_core::expiry::Pin;
+use sheaf_core::records::File;
+use sheaf_core::summary::Request;
+use sheaf_core::{Checkpoint, FileName, Report, SheafError, Status};
+use sheaf_fs::within_from;
+
+use crate::attempt::Attempt;
+use crate::known_files::KnownFiles;
+
+/// What a job has passed over in resuming.
+#[derive(Default)]
+pub struct PassedOver {
+    /// The record of the file that the job is trying to resume from, as it was before any older one was tried.
+    listed: File,
+    /// For each file that has yet to be saved, the checkpoint that the job has resumed from, and that record.
+    until_saved: BTreeMap<FileName, (Checkpoint, File)>,
+}
+
+/// The `record` without what lies in `SHEAF_FROM`, which no job changes.
+fn own_part(record: File) -> File {
+    let is_elsewhere = record.checkpoints.iter().any(|kept| within_from(&kept.root.dir).is_some());
+    if is_elsewhere { File::default() } else { record }
+}
+
+fn report_of(record: &File) -> Report {
+    let (newest, saved_by) = record.identities().max().unwrap_or_default();
+    let mut kept = Vec::from_iter(record.identities().map(|(number, _)| number));
+    kept.sort_unstable();
+    Report { checkpoint: newest, saved_by, has_list: !kept.is_empty(), kept, ..Report::default() }
+}
+
+impl PassedOver {
+    /// Sets aside what the job has passed over in `file`, before `attempt` saves checkpoint `number` of it.
+    pub async fn set_aside(
+        &mut self,
+        attempt: &Attempt<'_>,
+        file: &FileName,
+        number: Checkpoint,
+    ) -> Result<(), SheafError> {
+        // A save that is going to be refused for its number changes nothing.
+        let passed_over = self.until_saved.get(file).filter(|(resumed, _)| number > *resumed);
+        let Some((resumed, seen)) = passed_over else { return Ok(()) };
+        let result = attempt.context.backend.set_aside(attempt, file, *resumed, seen).await;
+        if let Ok(place) = &result {
+            tracing::warn!(
+                "the damaged checkpoints of {file} after {resumed} are set aside in {place}"
+            );
+        }
+        // After a conflict, another job has changed the file, and no later try could succeed.
+        if result.as_ref().err().is_none_or(|why| why.status == Status::Conflict) {
+            self.until_saved.remove(file);
+        }
+        result.map(drop)
+    }
+}
+
+impl Attempt<'_> {
+    /// Carries out a job's `request` about `file`.
+    pub async fn manage(
+        &self,
+        file: &FileName,
+        request: Request,
+        known_files: &mut KnownFiles,
+        passed_over: &mut PassedOver,
+    ) -> Result<Report, SheafError> {
+        let context = self.context;
+        let backend = &context.backend;
+        match request {
+            Request::List => {
+                let record = backend.file(context, file).await?;
+                if record == File::default() {
+                    // A model must not take a checkpoint that it cannot read for none.
+                    backend.refuse_unimported(context, file).await?;
+                }
+                return Ok(report_of(&record));
+            }
+            Request::ListToResume => {
+                let record = backend.file(context, file).await?;
+                let report = report_of(&record);
+                passed_over.listed = own_part(record);
+                return Ok(report);
+            }
+            Request::Resumed { has_read } => {
+                passed_over.until_saved.remove(file);
+                // Otherwise the load has noted its checkpoint.
+                if !has_read {
+                    known_files.forget(file);
+                }
+            }
+            Request::PassedOverAllAfter(number) => {
+                let seen = std::mem::take(&mut passed_over.listed);
+                passed_over.until_saved.remove(file);
+                known_files.forget(file);
+                if seen.highest_number() > number {
+                    passed_over.until_saved.insert(file.clone(), (number, seen));
+                }
+            }
+            Request::GoBack(number) => {
+                self.go_back(file, number).await?;
+                passed_over.until_saved.remove(file);
+                known_files.forget(file);
+            }
+            Request::Pin(number) => {
+                backend.set_pin(context, file, number, Some(Pin::ByHand)).await?
+            }
+            Request::Unpin(number) => backend.set_pin(context, file, number, None).await?,
+        }
+        Ok(Report::default())
+    }
+
+    async fn go_back(&self, file: &FileName, number: Checkpoint) -> Result<(), SheafError> {
+        let context = self.context;
+        let seen = own_part(context.backend.file(context, file).await?);
+        // This comes second. A root that was paused until its job had been given up, and the next job had
+        // saved, would otherwise remove that job's checkpoints.
+        let loss = self.retrying(|| context.backend.peek_loss(context, self.id.run)).await?;
+        if let Some(reason) = loss {
+            return Err(Status::PeerLost.because(reason));
+        }
+        context.backend.remove(context, file, Some(number), Some(&seen)).await
+    }
+}

@@ -1,0 +1,195 @@
+//! A job looks after its own restart: resuming, listing, going back and pinning.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use sheaf::{Checkpoint, Job, SheafError, Status};
+use sheaf_local::ClusterShape;
+
+use crate::c_program::rig_with;
+use crate::damage::rot_file;
+use crate::folder_tools::*;
+use crate::full_disk::{fill_disk, on_tmpfs};
+use crate::image::{Image, piece, same_bytes, total, whole};
+use crate::rig::*;
+
+const RANKS: usize = 3;
+
+fn keeping_three() -> Rig {
+    Rig::shaped(ClusterShape { keep: 3, ..ClusterShape::default() })
+}
+
+/// Saves all of checkpoint `number` of `f`, and then spoils it beyond repair.
+fn save_damaged(rig: &Rig, number: u64, size: u64) {
+    let report = rig.save("f", number, size, &whole(size, 4)).unwrap();
+    let run = format!("{:016x}", report.saved_by.unwrap().run.0);
+    let is_its_own = |path: &PathBuf| {
+        let is_object = path.file_name().unwrap().to_string_lossy().contains(&run);
+        is_object && path.metadata().is_ok_and(|found| found.len() > 100_000)
+    };
+    let objects = BTreeSet::from_iter(files_under(rig.dir()).into_iter().filter(is_its_own));
+    assert!(!objects.is_empty());
+    objects.iter().for_each(|object| rot_file(object));
+}
+
+/// One rank's part in resuming. What it gets must be `image`.
+fn resume(job: &mut Job, rank: usize, image: &Image) -> Result<u64, SheafError> {
+    let pieces = &whole(image.size, RANKS)[rank];
+    let mut buffer = vec![0; total(pieces)];
+    let number = job.resume_pieces("f", pieces, &mut buffer)?;
+    let expected =
+        pieces.iter().flat_map(|it| &image.bytes[it.offset as usize..][..it.length as usize]);
+    same_bytes(&buffer, &Vec::from_iter(expected.copied()));
+    Ok(number.0)
+}
+
+fn numbers(job: &mut Job) -> Vec<u64> {
+    job.checkpoints("f").unwrap().into_iter().map(|number| number.0).collect()
+}
+
+/// Saves a few bytes as checkpoint `number`, as [`update`] does.
+fn save_a_little(job: &mut Job, rank: usize, number: u64, size: u64) -> Result<(), SheafError> {
+    let pieces = [piece(number * 10_000, 5_000)];
+    write(job, "f", number, size, if rank == 0 { &pieces } else { &[] }).map(drop)
+}
+
+fn after_a_little(image: &Image, number: u64) -> Image {
+    image.updated(number, image.size, &vec![vec![piece(number * 10_000, 5_000)]])
+}
+
+/// How many checkpoints have been set aside.
+fn set_aside(rig: &Rig) -> usize {
+    if let Rig::Folder(..) = rig {
+        return std::fs::read_dir(rig.store().join("f.sheaf/set-aside")).map_or(0, Iterator::count);
+    }
+    let listing = rig.json("ls");
+    let files = listing["files"].as_array().unwrap().iter();
+    let aside = files.filter(|file| file["name"].as_str().unwrap().starts_with("f.set-aside-"));
+    aside.map(|file| file["checkpoints"].as_array().unwrap().len()).sum()
+}
+
+#[test]
+pub fn a_job_passes_over_damage_and_its_first_save_sets_that_aside() {
+    let rig = keeping_three();
+    let first = rig.save_whole("f", 10, SIZE);
+    [20, 30].into_iter().for_each(|number| save_damaged(&rig, number, SIZE));
+    succeeds(&mut rig.sheaf("pin f 20"));
+    if let Rig::Folder(..) = rig {
+        shell(&rig, "rm store/f.sheaf/30/description");
+    }
+    rig.job(RANKS, |job, rank| {
+        assert_eq!(resume(job, rank, &first), Ok(10));
+        refused(save_a_little(job, rank, 10, SIZE), Status::Conflict);
+        assert_eq!(numbers(job), [10, 20, 30]);
+        save_a_little(job, rank, 20, SIZE).unwrap();
+        assert_eq!(numbers(job), [10, 20]);
+    });
+    let mut image = after_a_little(&first, 20);
+    rig.expect("f", &image);
+    for number in [30, 40, 50, 60] {
+        image = update(&rig, &image, number);
+    }
+    assert_eq!(rig.job(RANKS, |job, rank| resume(job, rank, &image)), vec![Ok(60); RANKS]);
+    assert_eq!(set_aside(&rig), 2);
+}
+
+#[test]
+pub fn a_file_without_a_whole_checkpoint_is_no_first_run() {
+    let rig = Rig::new();
+    let nothing = Image::default().updated(0, SIZE, &Vec::new());
+    assert_eq!(agreed(rig.job(RANKS, |job, rank| resume(job, rank, &nothing))), Ok(0));
+    [1, 2].into_iter().for_each(|number| save_damaged(&rig, number, SIZE));
+    let resumed = agreed(rig.job(RANKS, |job, rank| resume(job, rank, &nothing)));
+    mentions(&refused(resumed, Status::Corrupt), &["no checkpoint of f is whole"]);
+    assert_eq!(kept_numbers(&rig), [1, 2]);
+}
+
+#[test]
+pub fn what_another_job_has_saved_since_is_not_set_aside() {
+    let rig = keeping_three();
+    let first = rig.save_whole("f", 10, SIZE);
+    save_damaged(&rig, 20, SIZE);
+    rig.job(RANKS, |job, rank| {
+        assert_eq!(resume(job, rank, &first), Ok(10));
+        if rank == 0 {
+            // Another job resumes too, and is the first to save.
+            rig.job(RANKS, |other, rank| {
+                resume(other, rank, &first).unwrap();
+                save_a_little(other, rank, 20, SIZE).unwrap();
+            });
+        }
+        refused(save_a_little(job, rank, 20, SIZE), Status::Conflict);
+    });
+    rig.expect("f", &after_a_little(&first, 20));
+    assert_eq!(set_aside(&rig), 1);
+}
+
+#[test]
+pub fn what_is_set_aside_is_freed_only_for_lack_of_room() {
+    on_tmpfs(400 * MIB, || {
+        let rig = Rig::new();
+        let first = rig.save_whole("f", 10, SIZE);
+        save_damaged(&rig, 20, 80 * MIB);
+        rig.job(RANKS, |job, rank| {
+            resume(job, rank, &first).unwrap();
+            save_a_little(job, rank, 20, SIZE).unwrap();
+        });
+        assert_eq!(set_aside(&rig), 1);
+        fill_disk(&rig);
+        rig.expect("other", &rig.save_whole("other", 1, 10 * MIB));
+        assert_eq!(set_aside(&rig), 0);
+    });
+}
+
+#[test]
+pub fn a_job_lists_pins_and_goes_back() {
+    let rig = Rig::new();
+    let first = rig.save_whole("f", 1, SIZE);
+    rig.job(RANKS, |job, rank| {
+        assert_eq!(job.checkpoints("absent"), Ok(Vec::new()));
+        job.pin_checkpoint("f", Checkpoint(1)).unwrap();
+        (2..=5).for_each(|number| save_a_little(job, rank, number, SIZE).unwrap());
+        assert_eq!(numbers(job), [1, 4, 5]);
+        refused(job.pin_checkpoint("f", Checkpoint(3)), Status::Expired);
+        let disagreement = job.go_back("f", Checkpoint(if rank == 0 { 1 } else { 4 }));
+        mentions(&refused(disagreement, Status::Invalid), &["goes back to checkpoint 4 of f"]);
+        job.pin_checkpoint("f", Checkpoint(5)).unwrap();
+        mentions(&refused(job.go_back("f", Checkpoint(1)), Status::Conflict), &["pinned by hand"]);
+        job.unpin("f", Checkpoint(5)).unwrap();
+        job.go_back("f", Checkpoint(1)).unwrap();
+        // The job has saved later ones, and may still build on this.
+        save_a_little(job, rank, 3, SIZE).unwrap();
+        assert_eq!(numbers(job), [1, 3]);
+    });
+    rig.expect("f", &after_a_little(&first, 3));
+}
+
+#[test]
+pub fn survivors_agree_if_a_rank_dies_while_it_resumes() {
+    let rig = Rig::new();
+    rig.save_whole("f", 10, SIZE);
+    save_damaged(&rig, 20, SIZE);
+    let pieces = whole(SIZE, RANKS);
+    for (dying, dies_at) in [(0, 20), (0, 10), (2, 10)] {
+        let results = rig.share(RANKS).in_threads(|settings| {
+            let rank = settings.rank.0 as usize;
+            let mut job = Job::join_with(&settings).unwrap();
+            let mut buffer = vec![0; total(&pieces[rank])];
+            let resumed = job.resume_with("f", |job, found| {
+                let read = job.read_pinned(found, &pieces[rank], &mut buffer);
+                // With this status it makes no further call, and its job is dropped without leaving.
+                let dies = rank == dying && found.number == Checkpoint(dies_at);
+                if dies { Err(Status::PeerLost.because("it dies")) } else { read }
+            });
+            resumed.map_err(|error| error.status)
+        });
+        assert_eq!(agreed(results), Err(Status::PeerLost));
+    }
+    assert_eq!(kept_numbers(&rig), [10, 20]);
+}
+
+#[test]
+pub fn the_calls_for_a_restart_work_in_c() {
+    let rig = rig_with("testing/e2e/resuming.c");
+    assert_eq!(succeeds(&mut rig.sheaf("run -n 4 --nodes 2 -- ./program")), "");
+}
