@@ -101,7 +101,9 @@ typedef struct {
     uint64_t shape[SHEAF_MAX_AXES];                        /* of the whole array */
     uint64_t start[SHEAF_MAX_AXES], count[SHEAF_MAX_AXES]; /* from 0; unused if replicated */
     uint64_t halo_before[SHEAF_MAX_AXES], halo_after[SHEAF_MAX_AXES];
-    const char *refusal; /* for bindings: if not NULL, the call fails on all ranks with this text */
+    /* For bindings. If not NULL, the call fails on all ranks with this text. It is SHEAF_INVALID,
+     * unless `type` is -SHEAF_NO_MEMORY. */
+    const char *refusal;
 } sheaf_array;
 
 /* Saves a checkpoint of arrays, with their names, types and shapes, as sheaf_write_all does pieces.

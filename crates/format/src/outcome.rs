@@ -124,6 +124,7 @@ impl TryFrom<ReportSchema> for Report {
             arrays: Default::default(),
             kept: Vec::new(),
             has_list: report.has_list,
+            has_copies: false,
             bytes: report.bytes,
             shrinkage: metrics.shrinkage,
             pieces: metrics.pieces,

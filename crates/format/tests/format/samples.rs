@@ -131,6 +131,7 @@ pub fn report() -> Report {
         arrays: Contents::default(),
         kept: Vec::new(),
         has_list: false,
+        has_copies: false,
         bytes: 3_000_000_000,
         shrinkage: 0,
         pieces: 490_000_000,

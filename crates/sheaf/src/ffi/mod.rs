@@ -7,6 +7,7 @@
 
 mod arrays;
 mod convert;
+mod fortran;
 mod metadata;
 mod restart;
 
