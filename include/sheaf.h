@@ -127,17 +127,6 @@ int sheaf_save(sheaf_job *job, const char *file, uint64_t checkpoint, const shea
 int sheaf_load(sheaf_job *job, const char *file, uint64_t *checkpoint, const sheaf_array *arrays,
                size_t count);
 
-/* For bindings whose variables can move. 0 if the block is empty, in static memory or on this
- * thread's stack. Otherwise a hash of its bytes. They need not be mapped any more, but no other
- * thread may free them meanwhile. */
-uint64_t sheaf_memory_mark(const sheaf_array *array);
-
-/* For the same bindings. Whether an address is in a live frame of this thread's stack. */
-int sheaf_is_on_stack(const void *address);
-
-/* For the same bindings. The index of an array whose memory this thread has freed, or else `count`. */
-size_t sheaf_find_freed(const sheaf_array *arrays, size_t count);
-
 /* Loads the newest checkpoint that is whole, as sheaf_load or sheaf_read_all does, and stores its
  * number at *checkpoint. If the file has none at all, that is 0, with SHEAF_OK and no memory touched.
  *

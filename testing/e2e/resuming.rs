@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use sheaf::{Checkpoint, Job, SheafError, Status};
+use sheaf_core::AttemptId;
 use sheaf_local::ClusterShape;
 
 use crate::c_program::rig_with;
@@ -19,10 +20,15 @@ fn keeping_three() -> Rig {
     Rig::shaped(ClusterShape { keep: 3, ..ClusterShape::default() })
 }
 
-/// Saves all of checkpoint `number` of `f`, and then spoils it beyond repair.
-fn save_damaged(rig: &Rig, number: u64, size: u64) {
-    let report = rig.save("f", number, size, &whole(size, 4)).unwrap();
-    let run = format!("{:016x}", report.saved_by.unwrap().run.0);
+/// Saves all of each of these checkpoints of `f`, and then spoils them beyond repair.
+fn save_damaged(rig: &Rig, numbers: &[u64], size: u64) {
+    let save = |number: &u64| rig.save("f", *number, size, &whole(size, 4)).unwrap().saved_by;
+    let attempts = Vec::from_iter(numbers.iter().flat_map(save));
+    attempts.into_iter().for_each(|saved_by| spoil(rig, saved_by));
+}
+
+fn spoil(rig: &Rig, saved_by: AttemptId) {
+    let run = format!("{:016x}", saved_by.run.0);
     let is_its_own = |path: &PathBuf| {
         let is_object = path.file_name().unwrap().to_string_lossy().contains(&run);
         is_object && path.metadata().is_ok_and(|found| found.len() > 100_000)
@@ -72,7 +78,7 @@ fn set_aside(rig: &Rig) -> usize {
 pub fn a_job_passes_over_damage_and_its_first_save_sets_that_aside() {
     let rig = keeping_three();
     let first = rig.save_whole("f", 10, SIZE);
-    [20, 30].into_iter().for_each(|number| save_damaged(&rig, number, SIZE));
+    save_damaged(&rig, &[20, 30], SIZE);
     succeeds(&mut rig.sheaf("pin f 20"));
     if let Rig::Folder(..) = rig {
         shell(&rig, "rm store/f.sheaf/30/description");
@@ -98,7 +104,7 @@ pub fn a_file_without_a_whole_checkpoint_is_no_first_run() {
     let rig = Rig::new();
     let nothing = Image::default().updated(0, SIZE, &Vec::new());
     assert_eq!(agreed(rig.job(RANKS, |job, rank| resume(job, rank, &nothing))), Ok(0));
-    [1, 2].into_iter().for_each(|number| save_damaged(&rig, number, SIZE));
+    save_damaged(&rig, &[1, 2], SIZE);
     let resumed = agreed(rig.job(RANKS, |job, rank| resume(job, rank, &nothing)));
     mentions(&refused(resumed, Status::Corrupt), &["no checkpoint of f is whole"]);
     assert_eq!(kept_numbers(&rig), [1, 2]);
@@ -108,7 +114,7 @@ pub fn a_file_without_a_whole_checkpoint_is_no_first_run() {
 pub fn what_another_job_has_saved_since_is_not_set_aside() {
     let rig = keeping_three();
     let first = rig.save_whole("f", 10, SIZE);
-    save_damaged(&rig, 20, SIZE);
+    save_damaged(&rig, &[20], SIZE);
     rig.job(RANKS, |job, rank| {
         assert_eq!(resume(job, rank, &first), Ok(10));
         if rank == 0 {
@@ -129,7 +135,7 @@ pub fn what_is_set_aside_is_freed_only_for_lack_of_room() {
     on_tmpfs(400 * MIB, || {
         let rig = Rig::new();
         let first = rig.save_whole("f", 10, SIZE);
-        save_damaged(&rig, 20, 80 * MIB);
+        save_damaged(&rig, &[20], 80 * MIB);
         rig.job(RANKS, |job, rank| {
             resume(job, rank, &first).unwrap();
             save_a_little(job, rank, 20, SIZE).unwrap();
@@ -168,7 +174,7 @@ pub fn a_job_lists_pins_and_goes_back() {
 pub fn survivors_agree_if_a_rank_dies_while_it_resumes() {
     let rig = Rig::new();
     rig.save_whole("f", 10, SIZE);
-    save_damaged(&rig, 20, SIZE);
+    save_damaged(&rig, &[20], SIZE);
     let pieces = whole(SIZE, RANKS);
     for (dying, dies_at) in [(0, 20), (0, 10), (2, 10)] {
         let results = rig.share(RANKS).in_threads(|settings| {
