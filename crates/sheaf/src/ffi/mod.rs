@@ -8,6 +8,7 @@
 mod arrays;
 mod convert;
 mod fortran;
+mod maps;
 mod metadata;
 mod restart;
 
