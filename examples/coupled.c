@@ -37,8 +37,9 @@ int main(int argc, char **argv) {
         {.name = STEPS[component], .data = &step, .type = SHEAF_UINT64},
     };
 
-    uint64_t resumed;
-    check(sheaf_resume(job, "earth", &resumed, layout, 2));
+    uint64_t newest = 0;
+    int status = sheaf_load(job, "earth", &newest, layout, 2);
+    if (status != SHEAF_NOT_COMMITTED) check(status);
     for (uint64_t i = 0; i < count; i++) {
         if (t[i] != first + i + step) return fputs("a cell is wrong\n", stderr), 1;
     }
