@@ -2,28 +2,19 @@
 
 #![allow(unsafe_code)]
 
+use parking_lot::Mutex;
+use sheaf::SrunProgram;
 use sheaf_core::timeouts;
 use sheaf_export::c_function;
 use sheaf_net::os::variables::{self, environment};
 use tracing::level_filters::LevelFilter;
 
-use crate::routes::ROUTES;
+static SRUN_PROGRAM: Mutex<Option<SrunProgram>> = Mutex::new(None);
 
 #[c_function]
 extern "C" fn warn_of_ignored_settings() {
     sheaf::log_to_stderr();
     variables::warn_of_ignored();
-    if let Some(item) = ROUTES.futile_name() {
-        tracing::warn!(
-            "ignoring {item} in SHEAF_FILES, which matches only the last part of a path"
-        );
-    }
-    if let Some(item) = ROUTES.spaced_name() {
-        tracing::warn!(
-            "taking '{item}' in SHEAF_FILES for one name with spaces. If it is a list, put colons \
-             between its items. If not, put a backslash before each space"
-        );
-    }
 }
 
 #[c_function(on_panic = timeouts::DEFAULT_LATENESS.as_secs_f64())]
@@ -40,4 +31,16 @@ extern "C" fn is_on_every_rank() -> bool {
 #[c_function(on_panic = false)]
 extern "C" fn is_summary_silenced() -> bool {
     variables::log_filter().level.is_some_and(|level| level <= LevelFilter::WARN)
+}
+
+#[c_function]
+extern "C" fn count_program() {
+    *SRUN_PROGRAM.lock() = SrunProgram::count();
+}
+
+#[c_function(on_panic = true)]
+extern "C" fn is_started_by_srun(ranks: u32, name: &mut u64) -> bool {
+    let Some(program) = SRUN_PROGRAM.lock().take() else { return false };
+    *name = program.name(ranks).unwrap_or(0);
+    true
 }

@@ -132,6 +132,8 @@ async fn join(context: &Context, rank: Rank) -> Result<Member, SheafError> {
         memory_group,
         shared_windows,
         interface: None,
+        slurm_step: None,
+        deadline: None,
         mistake: None,
     };
     Member::join(context.clone(), &settings, &[]).await

@@ -7,10 +7,12 @@
 mod arrays;
 mod background;
 mod restart;
+mod stopping;
 
 use std::ffi::CString;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use sheaf_core::arrays::{Array, Contents};
@@ -26,6 +28,8 @@ use crate::connect::{connect, connect_to_refuse};
 use crate::copies::Delivery;
 use crate::exiting::{block_on, on_a_live_thread};
 use crate::memory::{Borrowed, Checked, Region, Source};
+use crate::pace::Pace;
+use crate::voter::Voter;
 use crate::{CallArguments, Member, Settings};
 
 /// This process's place in a job. If it is dropped without [`Job::leave`], the other ranks treat
@@ -33,6 +37,7 @@ use crate::{CallArguments, Member, Settings};
 pub struct Job {
     // These are dropped in this order, and each needs those after it.
     pub(crate) background: Background,
+    voter: Voter,
     member: Arc<Mutex<Member>>,
     runtime: Arc<Runtime>,
     array_saver: Arc<ArraySaver>,
@@ -47,6 +52,7 @@ pub struct Job {
     /// Whether C has it in a call. Only there can a second begin, from a signal's handler.
     pub(crate) is_in_call: Arc<AtomicBool>,
     settings: Settings,
+    pace: Pace,
     spare: Arc<SpareMemory>,
     _buffers: ReleaseBuffers,
 }
@@ -86,6 +92,7 @@ impl Job {
             spare.free_during(|| block_on(&runtime, Member::join(context, settings, &scope)))?;
         Ok(Self {
             background: Background::default(),
+            voter: member.voter(),
             member: Arc::new(Mutex::new(member)),
             runtime: Arc::new(runtime),
             array_saver: Arc::new(ArraySaver::new(settings.rank, settings.size)),
@@ -95,6 +102,7 @@ impl Job {
             any_rank_has_copies: false,
             is_in_call: Arc::default(),
             settings: settings.clone(),
+            pace: Pace::new(settings.deadline, SystemTime::now()),
             spare: Arc::new(spare),
             _buffers: ReleaseBuffers,
         })
@@ -218,7 +226,8 @@ impl Job {
         self.background.finish();
         self.member.lock().is_in_background = false;
         self.member.lock().has_copies = self.delivery.is_some();
-        self.spare.free_during(|| block_on(&self.runtime, work(&mut self.member.lock())))
+        let call = || block_on(&self.runtime, work(&mut self.member.lock()));
+        self.pace.longest_call.time(|| self.spare.free_during(call))
     }
 
     /// Takes part in a collective call and makes it fail on all ranks, as invalid. This is for a

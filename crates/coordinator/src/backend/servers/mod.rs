@@ -17,6 +17,7 @@ use sheaf_format::Stored;
 use super::{Backend, Progress, SaveIntent};
 use crate::attempt::Attempt;
 use crate::client::JOB_NAME;
+use crate::reclaim::Freed;
 use crate::slow_disk::DiskSurvey;
 use crate::task::PlannedTask;
 use crate::{Context, StoreClient, VerifyReport};
@@ -238,7 +239,7 @@ impl Backend for OnServers {
         attempt: AttemptId,
         revoked: &BTreeSet<Epoch>,
         is_first_try: bool,
-    ) -> Result<(), SheafError> {
+    ) -> Result<Freed, SheafError> {
         context.reclaim_for(attempt, revoked, is_first_try).await
     }
 
@@ -250,7 +251,7 @@ impl Backend for OnServers {
     }
 
     async fn files(&self, context: &Context) -> Result<BTreeMap<FileName, File>, SheafError> {
-        let mut files = context.snapshot().await?.files;
+        let mut files = context.retry_catalog(|| context.ledger.files()).await?;
         files.retain(|name, _| name.draft_owner().is_none());
         Ok(files)
     }
@@ -261,6 +262,15 @@ impl Backend for OnServers {
 
     async fn file(&self, context: &Context, name: &FileName) -> Result<File, SheafError> {
         context.retry_catalog(|| context.ledger.file(name)).await
+    }
+
+    async fn file_with(
+        &self,
+        context: &Context,
+        name: &FileName,
+        number: Checkpoint,
+    ) -> Result<File, SheafError> {
+        context.retry_catalog(|| context.ledger.file_with(name, Some(number))).await
     }
 
     async fn remove(
