@@ -43,6 +43,13 @@ impl Folder {
             let files = folder.file_names().await?.names;
             let all_work = Vec::from_iter(files.iter().map(Work::of));
             let mut has_failed = for_all(all_work, fails).await?.contains(&true);
+            let free = async |file: FileName| {
+                if let Err(why) = folder.checkpoints(&file)?.free_set_aside().await {
+                    tracing::info!("what was set aside of {file} cannot be freed: {why}");
+                }
+                Ok(())
+            };
+            for_all(files.clone(), free).await?;
             // The descriptions that are stuck are waited for side by side here, and not one by one below.
             let ask = async |file: FileName| {
                 Ok(folder.checkpoints(&file)?.newest_in_time().await.is_ok())
@@ -58,9 +65,6 @@ impl Folder {
             }
             folder.overdue_searches_begun.fetch_add(1, Relaxed);
             for file in files {
-                if let Err(why) = folder.checkpoints(&file)?.free_set_aside().await {
-                    tracing::info!("what was set aside of {file} cannot be freed: {why}");
-                }
                 if let Err(why) = folder.expire_overdue_of(&file, options).await {
                     tracing::info!("old checkpoints of {file} are left to its next save: {why}");
                     has_failed |= is_worth_repeating(&why);
@@ -145,14 +149,15 @@ impl Change {
         let Some(newest) = self.checkpoints.newest_in_time().await? else { return Ok(Vec::new()) };
         let mut newest = newest.description?;
         let own_keep = newest.policy.keep;
+        let numbers = self.checkpoints.numbers().await?;
+        // A search goes through all the folder's files in turn, and nearly all of them end here.
+        if numbers.len() <= own_keep.get() as usize && newest.checkpoint.replaces == 0 {
+            return Ok(Vec::new());
+        }
         let survey = self.checkpoints.survey(options).await?;
         let remembered = newest.policy.after(survey.policy);
         newest.policy = options.policy_for(&self.checkpoints.file, Some(remembered));
-        // One that was copied here has pushed nothing out, and pushes nothing out now.
-        if newest.place.is_some() && !self.checkpoints.is_at_home(&newest).await? {
-            return Ok(Vec::new());
-        }
-        let numbers = without_pinned(self.checkpoints.numbers().await?, &survey.pinned);
+        let numbers = without_pinned(numbers, &survey.pinned);
         newest.pinned_before = survey.pinned;
         if newest.policy.format == Format::Flat {
             let keep = newest.policy.keep.get() as usize;
@@ -169,6 +174,10 @@ impl Change {
             overdue.retain(|number| *number > put_back);
         }
         if overdue.is_empty() || !self.is_in_order(&newest).await? {
+            return Ok(Vec::new());
+        }
+        // One that was copied here has pushed nothing out, and pushes nothing out now.
+        if newest.place.is_some() && !self.checkpoints.is_at_home(&newest).await? {
             return Ok(Vec::new());
         }
         // If its save kept one, it may have left the others because it could not read it back.

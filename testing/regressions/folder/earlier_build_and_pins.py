@@ -1,7 +1,9 @@
 #!/usr/bin/python3
 """Promises 44 and 182. An earlier build lets no pinned checkpoint expire. Its own checkpoints do not say where they were committed,
 so they count as pinned if their file has more than `keep` would have left, and otherwise expire as before."""
-from trap import *
+import shutil
+
+from trap import OK, SCRATCH, Folder, MiB, fixture, kept, require, restart, run, saves, verdict, whole
 
 earlier, load = fixture("OLD_BUILD") / "sheaf", whole(MiB)
 (SCRATCH / "input").write_text("some bytes")

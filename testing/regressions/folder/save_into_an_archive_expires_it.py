@@ -1,7 +1,11 @@
 #!/usr/bin/python3
 """Promise 44. Checkpoints are put in an archive, in each of the usual ways. Saves with the archive as SHEAF_STORE must leave them
 there, and `ls` and a lack of room must say why. A folder that was only renamed still lets its own expire."""
-from trap import *
+import errno
+import json
+import shutil
+
+from trap import ALWAYS, NO_SPACE, SCRATCH, Folder, MiB, Trap, kept, run, save, saves, verdict, whole
 
 load, ARCHIVED = whole(MiB), [1, 2, 3, 4]
 WAYS = {
