@@ -18,10 +18,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _native
-from ._arrays import Arrays, NativeBlock, Stored, describe, describe_metadata
+from ._arrays import Arrays, NativeBlock, Stored, describe, describe_metadata, stored_array
 from ._errors import Error, Expired, Invalid, NotCommitted
 from ._metadata import Attrs, numpy_attrs
-from ._staging import Order
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -56,10 +55,8 @@ class Checkpoint:
         metadata = {name: (tuple(dims), numpy_attrs(attrs)) for name, dims, attrs in of_arrays}
         self.arrays: dict[str, Stored] = {}
         for name, element, is_fortran, shape, offset in pinned.arrays:
-            order: Order = "F" if is_fortran else "C"
             dims, own_attrs = metadata.get(name, ((), {}))
-            stored = Stored(np.dtype(element), tuple(shape), order, offset, dims, own_attrs)
-            self.arrays[name] = stored
+            self.arrays[name] = stored_array(element, shape, is_fortran, offset, dims, own_attrs)
 
     def __reduce__(self) -> tuple[Callable[[bytes], "Checkpoint"], tuple[bytes]]:
         return _checkpoint_from_bytes, (self._pinned.to_bytes(),)
