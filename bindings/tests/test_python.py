@@ -7,6 +7,7 @@ import pickle
 import sys
 import tracemalloc
 import weakref
+from pathlib import Path
 from unittest import mock
 
 import h5py
@@ -141,6 +142,12 @@ class Python(ClusterTest):
         east = sheaf.Block(room[:, 2:], (2, 6), (0, 3), halo=[(0, 0), (1, 0)])
         self.job.load_into("f", {"a": [west, east]})
         assert_equal(room, whole)
+
+    def test_a_path_serves_as_a_name(self):
+        name, cells = Path("run") / "f", np.zeros(2)
+        sheaf.save(name, 1, {"a": np.ones(2)})
+        self.assertEqual((self.job.resume(name, {"a": cells}), self.job.checkpoints("run/f")), (1, [1]))
+        assert_equal([cells, sheaf.load(name)["a"]], np.ones((2, 2)))
 
     def test_a_mistake_in_a_map_is_named(self):
         for words, ids, more in [

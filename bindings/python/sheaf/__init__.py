@@ -23,7 +23,7 @@ from ._errors import (
     Unavailable,
 )
 from ._file import File
-from ._job import Checkpoint, Cluster, Job, Saving
+from ._job import Checkpoint, Cluster, Job, Name, Saving
 from ._map import Map
 from ._metadata import Attrs
 from ._native import version as _version
@@ -59,7 +59,7 @@ __all__ = [
 
 
 def save(
-    file: str, checkpoint: int, arrays: Arrays, cluster: Cluster = None, attrs: Attrs | None = None
+    file: Name, checkpoint: int, arrays: Arrays, cluster: Cluster = None, attrs: Attrs | None = None
 ) -> None:
     """Saves arrays from this process alone."""
     with Job.alone(cluster) as job:
@@ -67,7 +67,7 @@ def save(
 
 
 def load(
-    file: str,
+    file: Name,
     checkpoint: int | None = None,
     names: Iterable[str] | None = None,
     cluster: Cluster = None,
@@ -77,6 +77,6 @@ def load(
         return job.load(file, checkpoint, names)
 
 
-def open(file: str, checkpoint: int | None = None, cluster: Cluster = None) -> File:
+def open(file: Name, checkpoint: int | None = None, cluster: Cluster = None) -> File:
     """A checkpoint, or the one that is newest now, as a read-only file that h5py can open."""
     return File(file, checkpoint, cluster)

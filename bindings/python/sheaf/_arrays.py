@@ -5,7 +5,6 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
-from numpy.typing import NDArray
 
 from . import _native
 from ._map import Map, native_mapping
@@ -157,13 +156,13 @@ def _whole(name: str, value: Whole | Cells, stored: Mapping[str, Stored]) -> Nat
     if data.flags.c_contiguous == is_fortran:
         is_fortran = name in stored and stored[name].order == "F"
     staged = Staged.of(data, "F" if is_fortran else "C")
-    element, zeros = _element(name, staged.cells), [0] * data.ndim
+    element, zeros = element_of(name, staged.cells.dtype), [0] * data.ndim
     return NativeBlock(name, element, is_fortran, list(data.shape), None, (zeros, zeros), staged.memory(), staged)
 
 
 def _mapped(name: str, block: Block, cells: Map) -> NativeBlock:
     staged = Staged.of(as_numpy(name, block.data), block.order)
-    element, shape = _element(name, staged.cells), list(block.shape)
+    element, shape = element_of(name, staged.cells.dtype), list(block.shape)
     if block.start is not None or np.any(block.halo):
         raise ValueError(f"its array {name} has a map, and so no start or halo; list ghosts in the map")
     if any(length < 0 for length in shape):
@@ -190,13 +189,5 @@ def _part(name: str, block: Block) -> NativeBlock:
         raise ValueError(f"its array {name} has a negative extent, or is smaller than its halo")
     interior = tuple(slice(first, first + cells) for first, cells in zip(before, count))
     staged = Staged.of(data, block.order, interior)
-    element, part = _element(name, staged.cells), (list(block.start), count)
+    element, part = element_of(name, staged.cells.dtype), (list(block.start), count)
     return NativeBlock(name, element, block.order == "F", list(block.shape), part, (before, after), staged.memory(), staged)
-
-
-def _element(name: str, data: object) -> str:
-    if not isinstance(data, np.ndarray | np.generic) or isinstance(data, np.ma.MaskedArray):
-        raise TypeError(
-            f"its array {name} is of type {type(data).__name__}, not a plain numpy array"
-        )
-    return element_of(name, data.dtype)

@@ -5,10 +5,11 @@ raises, whatever has been saved, reclaimed or removed since the file was opened.
 """
 
 import io
+import os
 from typing import TYPE_CHECKING
 
 from ._errors import PeerLost
-from ._job import Cluster, Job, as_bytes, cluster_file
+from ._job import Cluster, Job, Name, as_bytes, cluster_file
 
 if TYPE_CHECKING:
     from _typeshed import WriteableBuffer
@@ -22,8 +23,8 @@ KEPT_BLOCKS = 64
 class _Raw(io.RawIOBase):
     _job: Job | None = None
 
-    def __init__(self, file: str, checkpoint: int | None, cluster: Cluster) -> None:
-        self.name, self._cluster, self._position = file, cluster_file(cluster), 0
+    def __init__(self, file: Name, checkpoint: int | None, cluster: Cluster) -> None:
+        self.name, self._cluster, self._position = os.fspath(file), cluster_file(cluster), 0
         self._blocks: dict[int, memoryview] = {}
         self.checkpoint = self._joined().find(file, checkpoint)
 
@@ -98,7 +99,7 @@ class _Raw(io.RawIOBase):
 class File(io.BufferedReader):
     """The bytes of `checkpoint`. Once that has been reclaimed or removed, reads raise `Expired`."""
 
-    def __init__(self, file: str, checkpoint: int | None = None, cluster: Cluster = None) -> None:
+    def __init__(self, file: Name, checkpoint: int | None = None, cluster: Cluster = None) -> None:
         raw = _Raw(file, checkpoint, cluster)
         super().__init__(raw)
         self.checkpoint = raw.checkpoint

@@ -26,6 +26,8 @@ if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
 
 Cluster: TypeAlias = str | os.PathLike[str] | None
+# The name of a file of checkpoints.
+Name: TypeAlias = str | os.PathLike[str]
 Pieces: TypeAlias = Sequence[tuple[int, int]]
 T = TypeVar("T")
 # As in Rust: a job that keeps saving must not keep a load of the newest from ever ending.
@@ -121,20 +123,20 @@ class Job:
         """A job of one rank, on this folder or cluster file, or where the environment says."""
         return cls(_native.Job((cluster_file(cluster), f"python-{uuid.uuid4()}")))
 
-    def save(self, file: str, checkpoint: int, arrays: Arrays, attrs: Attrs | None = None) -> None:
+    def save(self, file: Name, checkpoint: int, arrays: Arrays, attrs: Attrs | None = None) -> None:
         """Returns once the arrays are durable. A rank names only the arrays that it has.
 
         `attrs` are those of the checkpoint, such as the model's time. Ranks that give one must agree.
         """
 
         def save() -> None:
-            self._job.save(file, checkpoint, describe(arrays), describe_metadata(arrays, attrs))
+            self._job.save(os.fspath(file), checkpoint, describe(arrays), describe_metadata(arrays, attrs))
 
         self._together(save)
 
     def begin_save(
         self,
-        file: str,
+        file: Name,
         checkpoint: int,
         arrays: Arrays,
         snapshot: bool = True,
@@ -148,7 +150,7 @@ class Job:
         before, _ = self._job.progress
         try:
             blocks, metadata = describe(arrays), describe_metadata(arrays, attrs)
-            return Saving(self._job.begin_save(file, checkpoint, blocks, metadata, snapshot))
+            return Saving(self._job.begin_save(os.fspath(file), checkpoint, blocks, metadata, snapshot))
         except BaseException as error:
             if self._job.progress[0] != before:
                 raise
@@ -165,11 +167,11 @@ class Job:
         last = self._job.saving()
         return None if last is None else Saving(last)
 
-    def find(self, file: str, checkpoint: int | None = None) -> Checkpoint:
+    def find(self, file: Name, checkpoint: int | None = None) -> Checkpoint:
         """A checkpoint, or the newest, and what it holds."""
-        return Checkpoint(self._together(lambda: self._job.pin(file, checkpoint)))
+        return Checkpoint(self._together(lambda: self._job.pin(os.fspath(file), checkpoint)))
 
-    def load_into(self, file: str, arrays: Arrays, checkpoint: int | None = None) -> int:
+    def load_into(self, file: Name, arrays: Arrays, checkpoint: int | None = None) -> int:
         """Fills arrays from a checkpoint, or from the newest, and gives its number."""
 
         def fill(found: Checkpoint) -> int:
@@ -182,7 +184,7 @@ class Job:
         return self._with_found(file, checkpoint, fill)
 
     def load(
-        self, file: str, checkpoint: int | None = None, names: Iterable[str] | None = None
+        self, file: Name, checkpoint: int | None = None, names: Iterable[str] | None = None
     ) -> dict[str, NDArray[Any]]:
         """Whole new arrays from a checkpoint, or from the newest: all that it has, or `names`."""
 
@@ -201,16 +203,16 @@ class Job:
         return self._with_found(file, checkpoint, fill)
 
     def write(
-        self, file: str, checkpoint: int, size: int, pieces: Pieces, buffer: "ReadableBuffer"
+        self, file: Name, checkpoint: int, size: int, pieces: Pieces, buffer: "ReadableBuffer"
     ) -> None:
         """Saves (offset, length) pieces of a file of `size` bytes, back to back in `buffer`."""
-        self._together(lambda: self._job.write(file, checkpoint, size, pieces, as_bytes(buffer)))
+        self._together(lambda: self._job.write(os.fspath(file), checkpoint, size, pieces, as_bytes(buffer)))
 
     def read(self, checkpoint: Checkpoint, pieces: Pieces, buffer: "WriteableBuffer") -> None:
         """Reads (offset, length) pieces of a checkpoint from `find`, back to back into `buffer`."""
         self._together(lambda: self._job.read(checkpoint._pinned, pieces, as_bytes(buffer)))
 
-    def resume(self, file: str, layout: Arrays) -> int:
+    def resume(self, file: Name, layout: Arrays) -> int:
         """Fills arrays from the newest checkpoint that is whole, and gives its number.
 
         That is 0 only if the file has no checkpoint. This job's first save of the file sets aside
@@ -228,7 +230,7 @@ class Job:
             return blocks
 
         try:
-            number = self._together(lambda: self._job.resume(file, blocks_for))
+            number = self._together(lambda: self._job.resume(os.fspath(file), blocks_for))
         finally:
             # Ctrl-C, or an exit, comes out as itself, so that the program does not run on.
             if interruptions:
@@ -237,25 +239,25 @@ class Job:
             block.staged.hand_back()
         return number
 
-    def resume_pieces(self, file: str, pieces: Pieces, buffer: "WriteableBuffer") -> int:
+    def resume_pieces(self, file: Name, pieces: Pieces, buffer: "WriteableBuffer") -> int:
         """As `resume`, for (offset, length) pieces that lie back to back in `buffer`."""
-        return self._together(lambda: self._job.resume_pieces(file, pieces, as_bytes(buffer)))
+        return self._together(lambda: self._job.resume_pieces(os.fspath(file), pieces, as_bytes(buffer)))
 
-    def checkpoints(self, file: str) -> list[int]:
+    def checkpoints(self, file: Name) -> list[int]:
         """The numbers of the checkpoints that the file keeps, the oldest first."""
-        return self._together(lambda: self._job.checkpoints(file))
+        return self._together(lambda: self._job.checkpoints(os.fspath(file)))
 
-    def go_back(self, file: str, checkpoint: int) -> None:
+    def go_back(self, file: Name, checkpoint: int) -> None:
         """Removes the checkpoints above this one, as `sheaf rm --after` does."""
-        self._together(lambda: self._job.go_back(file, checkpoint))
+        self._together(lambda: self._job.go_back(os.fspath(file), checkpoint))
 
-    def pin(self, file: str, checkpoint: int) -> None:
+    def pin(self, file: Name, checkpoint: int) -> None:
         """Keeps a checkpoint from expiring. It does not count as one of those that are kept."""
-        self._together(lambda: self._job.pin_checkpoint(file, checkpoint))
+        self._together(lambda: self._job.pin_checkpoint(os.fspath(file), checkpoint))
 
-    def unpin(self, file: str, checkpoint: int) -> None:
+    def unpin(self, file: Name, checkpoint: int) -> None:
         """Lets a checkpoint expire like any other."""
-        self._together(lambda: self._job.unpin(file, checkpoint))
+        self._together(lambda: self._job.unpin(os.fspath(file), checkpoint))
 
     def should_stop(self, flag: object = False) -> bool:
         """Whether to save and end now. All ranks ask, and get the same answer.
@@ -294,7 +296,7 @@ class Job:
             if error is None or (isinstance(error, SystemExit) and not error.code):
                 raise
 
-    def _with_found(self, file: str, checkpoint: int | None, call: Callable[[Checkpoint], T]) -> T:
+    def _with_found(self, file: Name, checkpoint: int | None, call: Callable[[Checkpoint], T]) -> T:
         """Finds a checkpoint for a call. If the newest expires before that, finds it again."""
         expiry: str | None = None
 
@@ -303,7 +305,7 @@ class Job:
             tries = 0
             while True:
                 tries += 1
-                found = Checkpoint(self._job.pin(file, checkpoint))
+                found = Checkpoint(self._job.pin(os.fspath(file), checkpoint))
                 before, _ = self._job.progress
                 try:
                     return call(found)
