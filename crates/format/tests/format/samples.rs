@@ -99,7 +99,20 @@ fn arrays() -> Contents {
     Contents::new(elements.into_iter().enumerate().map(array)).unwrap()
 }
 
-/// The same arrays, with dimensions and with attributes of each type.
+/// One array of each type that the first version of a list lacks.
+pub fn arrays_of_later_types() -> Contents {
+    use Element::*;
+    let elements = [Char, Bool, Float16, Bfloat16, Float8E4m3fn, Float8E5m2];
+    let array = |(number, element): (usize, Element)| Array {
+        name: format!("array {number}"),
+        element,
+        order: Order::C,
+        shape: vec![4, 10],
+    };
+    Contents::new(elements.into_iter().enumerate().map(array)).unwrap()
+}
+
+/// The first twelve, with dimensions and with attributes of each type.
 pub fn described_arrays() -> Contents {
     let mut metadata = Metadata::default();
     metadata.attributes.set("time", 86_400.5).set("step", i64::MIN).set("comment", "");
@@ -130,6 +143,7 @@ pub fn report() -> Report {
         file_size: 4_000_000_000_000,
         saved_by: Some(attempt(7)),
         arrays: Contents::default(),
+        kept: Vec::new(),
         has_list: false,
         has_copies: false,
         bytes: 3_000_000_000,
@@ -175,6 +189,7 @@ pub fn file() -> File {
     File {
         draft: None,
         least_keep: 0,
+        is_set_aside: false,
         checkpoints: vec![
             kept(50),
             KeptCheckpoint { arrays: RecordedArrays(arrays()), ..kept(60) },
@@ -251,6 +266,7 @@ pub fn folder_file(format: Format) -> File {
         policy,
         draft: None,
         least_keep: 0,
+        is_set_aside: false,
         damaged: Vec::new(),
     }
 }

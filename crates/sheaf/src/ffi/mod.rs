@@ -10,6 +10,7 @@ mod convert;
 mod fortran;
 mod maps;
 mod metadata;
+mod restart;
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::hint::black_box;

@@ -6,14 +6,16 @@
 
 mod arrays;
 mod background;
+mod restart;
 mod stopping;
 
+use std::ffi::CString;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
-use sheaf_core::arrays::Contents;
+use sheaf_core::arrays::{Array, Contents};
 use sheaf_core::layout::Layout;
 use sheaf_core::table::MAX_BUFFER;
 use sheaf_core::{Checkpoint, Outcome, Piece, Rank, SheafError, Status};
@@ -41,6 +43,8 @@ pub struct Job {
     array_saver: Arc<ArraySaver>,
     /// The arrays and metadata of the checkpoint that was loaded last, if that load succeeded.
     pub(crate) loaded: Option<Contents>,
+    /// The arrays that C has found last, for it to inquire about.
+    pub(crate) found: Option<Vec<(CString, Array)>>,
     /// How to hand over the copies of the load that is under way, if it has any.
     pub(crate) delivery: Option<Delivery>,
     /// Whether any rank had copies when a checkpoint was last found.
@@ -93,6 +97,7 @@ impl Job {
             runtime: Arc::new(runtime),
             array_saver: Arc::new(ArraySaver::new(settings.rank, settings.size)),
             loaded: None,
+            found: None,
             delivery: None,
             any_rank_has_copies: false,
             is_in_call: Arc::default(),
