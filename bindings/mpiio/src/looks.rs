@@ -10,6 +10,7 @@ use std::sync::LazyLock;
 
 use parking_lot::Mutex;
 use sheaf_core::FileName;
+use sheaf_export::c_function;
 use sheaf_paths::{Route, Routes};
 
 use crate::error::Class;
@@ -42,7 +43,7 @@ fn stand_in_for(path: &Path) -> Option<PathBuf> {
 }
 
 /// Leaves `found` as it is, unless the missing `path` is that of a stored file.
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn core_second_look(path: *const c_char, found: &mut [u8; 4096]) -> c_int {
     guarded(|| {
         // SAFETY: the system has just taken it for a terminated string.
@@ -54,7 +55,7 @@ unsafe extern "C" fn core_second_look(path: *const c_char, found: &mut [u8; 4096
     })
 }
 
-#[unsafe(no_mangle)]
+#[c_function]
 unsafe extern "C" fn core_note_early_look(path: *const c_char) -> c_int {
     // The program may yet change its directory, so this must not fix where `ROUTES` start.
     static EARLY_ROUTES: LazyLock<Routes> = LazyLock::new(Routes::from_env);
@@ -72,7 +73,7 @@ unsafe extern "C" fn core_note_early_look(path: *const c_char) -> c_int {
 }
 
 /// Fails if the program has missed a stored file before `MPI_Init`, and so may start from nothing.
-#[unsafe(no_mangle)]
+#[c_function]
 extern "C" fn core_check_early_looks() -> c_int {
     guarded(|| {
         let mut missed = std::mem::take(&mut *MISSED.lock());
@@ -88,7 +89,7 @@ extern "C" fn core_check_early_looks() -> c_int {
     })
 }
 
-#[unsafe(no_mangle)]
+#[c_function(on_panic = true)]
 unsafe extern "C" fn is_signpost(path: *const c_char) -> bool {
     // SAFETY: the shim passes a terminated string.
     sheaf_file::Signpost::is_any_at(unsafe { as_path(path) })
