@@ -137,7 +137,7 @@ Older entries use words that the code has since dropped:
 | [job-names](job-names.md) | A job's name is random, and agreed through MPI with no collective call that could hang |
 | [srun](srun.md) | Under `srun` the step names the job, and the order of launchers is fixed, not read from ancestors |
 | [should-stop](should-stop.md) | Ranks agree on stopping by a poll that no catalog records |
-| [versions](versions.md) | A version has the commit and a digest of the sources, and only the topmost crates know it |
+| [versions](versions.md) | A version has the commit and a digest of the sources, and changes only with those sources |
 | [mount](mount.md) | `sheaf mount` reads ahead in blocks, and each open file holds its checkpoint |
 | [local-cluster](local-cluster.md) | `sheaf up` has no supervisor, and keeps all that it knows in the cluster's folder |
 | [installing](installing.md) | The library is linked again for its SONAME, and the wheel has the command |

@@ -59,7 +59,9 @@ class Python(ClusterTest):
         self.assertFalse(self.job.should_stop())
 
     def test_the_package_has_the_version_of_the_command(self):
-        self.assertEqual(self.succeeds("sheaf --version"), f"sheaf {sheaf.__version__}\n")
+        # They may have been compiled at different commits of the same sources.
+        digest = sheaf.__version__[-8:]
+        self.assertRegex(self.succeeds("sheaf --version"), rf"^sheaf .*[+.]{digest}\n$")
 
     def test_arrays_come_back_as_they_were(self):
         arrays = {type: np.arange(24).astype(type).reshape(2, 3, 4) for type in TYPES}

@@ -21,13 +21,7 @@ fn commit() -> Option<String> {
         let archived = String::from_utf8(read(Path::new("archived-commit"))).ok()?;
         return archived.get(..8).filter(|_| !archived.starts_with('$')).map(str::to_owned);
     }
-    for name in ["HEAD", "logs/HEAD"] {
-        let path = git(&["rev-parse", "--git-path", name])?;
-        // Cargo would take a missing file for one that is always changing.
-        if Path::new(&path).exists() {
-            println!("cargo::rerun-if-changed={path}");
-        }
-    }
+    // A new commit of the same sources does not run this again, since that would recompile the library.
     git(&["rev-parse", "HEAD"])?.get(..8).map(str::to_owned)
 }
 

@@ -32,6 +32,3 @@ mod settings;
 mod unwind;
 mod user_buffer;
 mod view;
-
-// The installed `libsheaf.so` is linked from this crate's archive, and needs `sheaf_version`.
-use sheaf_version as _;

@@ -510,7 +510,7 @@ fn store_path() -> Option<PathBuf> {
 
 #[pyfunction]
 fn version() -> &'static str {
-    sheaf_version::VERSION
+    sheaf::VERSION
 }
 
 #[pymodule]

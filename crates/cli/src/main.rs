@@ -60,7 +60,7 @@ Environment:
 
 /// Durable, all-or-nothing checkpoints for parallel jobs.
 #[derive(Parser)]
-#[command(name = "sheaf", version = sheaf_version::VERSION, after_help = AFTER_HELP)]
+#[command(name = "sheaf", version = sheaf::VERSION, after_help = AFTER_HELP)]
 struct Sheaf {
     #[command(subcommand)]
     command: Command,

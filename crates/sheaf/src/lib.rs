@@ -69,6 +69,7 @@ pub use sheaf_core::plan::Domains;
 pub use sheaf_core::{Checkpoint, Outcome, Piece, Rank, Report, SheafError, Status};
 pub use sheaf_net::Interface;
 pub use sheaf_net::os::Location;
+pub use sheaf_version::VERSION;
 #[doc(hidden)]
 pub use unwind::run_c_function;
 pub use view::{

@@ -217,3 +217,8 @@ extern "C" fn sheaf_strerror(status: c_int) -> *const c_char {
     let known = usize::try_from(status).ok().and_then(|status| DESCRIPTIONS.get(status));
     known.unwrap_or(&c"unknown status").as_ptr()
 }
+
+#[c_function(on_panic = c"unknown".as_ptr())]
+extern "C" fn sheaf_version() -> *const c_char {
+    sheaf_version::TERMINATED.as_ptr().cast()
+}
