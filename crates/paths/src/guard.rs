@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::closing::{self, Changes, Ended, Ending};
 use crate::copy::{Copy, copy_share, mark};
+use crate::entry::Version;
 use crate::error::{Error, ErrorKind, Result, may_pass, outlast_faults};
 use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Locked, Member, PreviousCopy, Record, Stage};
@@ -49,25 +50,33 @@ pub struct Guard {
     /// Stands in for the number of a draft. All the job's guards of the file have the same.
     pub ledger: u64,
     pub member: Member,
+    /// Whether the leader has made the copy at the open, since other ranks could not.
+    pub is_announced: bool,
 }
 
 impl Guard {
     /// Comes before MPI's open of a regular file, or of a new one.
     ///
     /// # Errors
-    /// If nothing can be kept beside the file, or some rank could not keep it.
+    /// If nothing can be kept beside the file, or the ranks have different files.
     pub fn begin(comm: Comm, place: &Place, job: u64, member: Member) -> Result<Self> {
         let owner = comm.broadcast(owner(job));
-        let guard = Self { owner, ledger: comm.broadcast(ledger_of(place, owner)), member };
+        let ledger = comm.broadcast(ledger_of(place, owner));
+        let guard = Self { owner, ledger, member, is_announced: false };
         comm.lead(|| match owner {
             0 => Err(ErrorKind::Denied.because("the job has no name to keep it under")),
             _ => guard.enter(place).map_err(lasting_as_denied),
         })?;
-        if !guard.is_in_reach(comm, place) {
-            guard.cancel(comm, place);
-            return comm.agree(Err(out_of_reach()));
+        if guard.is_in_reach(comm, place) {
+            return Ok(guard);
         }
-        Ok(guard)
+        // One copy serves ranks that have other links of the file, but not those that have other files.
+        let version = place.version().ok().flatten().map_or(0, Version::digest);
+        let is_one_file = comm.all_have(version) && !comm.any(version == 0);
+        let copied =
+            comm.lead(|| if is_one_file { guard.announce(place) } else { Err(out_of_reach()) });
+        copied.inspect_err(|_| guard.cancel(comm, place))?;
+        Ok(Self { is_announced: true, ..guard })
     }
 
     /// Ends an open that has not come about.
@@ -137,8 +146,7 @@ impl Guard {
             outlast_faults(|| match self.keep_previous(place, entry) {
                 Err(error) if error.kind == ErrorKind::Io => Err(error),
                 outcome => Ok(outcome),
-            })?
-            .map_err(previous::explain_refusal)?;
+            })??;
             entry.stage = Stage::InPlace;
         }
         let has_made_copy = is_first_change && entry.copy != Some(PreviousCopy::Inherited);
@@ -159,8 +167,16 @@ impl Guard {
             Some(saved) => return saved.map(|()| true),
             None => {}
         }
+        self.before_losing(place, &locked.record)?;
         locked.record.drafts.clear();
         locked.save().map(|()| false)
+    }
+
+    /// Without the `ledger`, each close takes itself for the last. If several are to come, the first of
+    /// them would retire the copy under the others. So a note, which takes no block, has them all leave it.
+    fn before_losing(self, place: &Place, ledger: &Record) -> io::Result<()> {
+        let has_several = ledger.drafts.iter().any(|it| it.handles > 1 && it.copy.is_some());
+        if has_several { place.make_note(self.ledger, Note::Flawed) } else { Ok(()) }
     }
 
     /// One rank copies alone, since other nodes may not see the copy's name.
@@ -226,8 +242,9 @@ impl Guard {
             Err(error) if is_full(&error) => None,
             taken => Some(taken?),
         };
-        let mut blank = Record::default();
-        let ledger = locked.as_mut().map_or(&mut blank, |locked| &mut locked.record);
+        let mut unlocked =
+            if locked.is_none() { Record::read(place, self.ledger)? } else { Record::default() };
+        let ledger = locked.as_mut().map_or(&mut unlocked, |locked| &mut locked.record);
         let was_lost = !ledger.drafts.iter().any(|it| it.members.contains(&self.member.number));
         let entry = self.entry_in(ledger);
         if was_lost && entry.copy.is_none() && previous::exists(place, self.owner)? {
@@ -247,8 +264,16 @@ impl Guard {
         ended.progress = entry.progress.take();
         closing::follow_idle_writers(place, self.owner, &before, entry);
         match &mut locked {
-            Some(locked) => _ = self.save(place, locked)?.then(|| place.remove_flaws(self.ledger)),
-            None => place.note(self.ledger, Note::Record).remove()?,
+            Some(locked) => {
+                // The notes are all that the other handles of a lost ledger go by.
+                if self.save(place, locked)? && !was_lost {
+                    place.remove_flaws(self.ledger).ok();
+                }
+            }
+            None => {
+                self.before_losing(place, &unlocked)?;
+                place.note(self.ledger, Note::Record).remove()?;
+            }
         }
         match changes {
             Changes::Flawed(kind, why) => Err(kind.because(why)),
@@ -286,7 +311,7 @@ impl Guard {
 
 /// The error if some ranks of an open cannot find what its leader keeps beside the file.
 pub fn out_of_reach() -> Error {
-    ErrorKind::Denied.because("its ranks do not all reach one file by one name")
+    ErrorKind::Denied.because("its ranks do not all find the same file")
 }
 
 /// An error that is no passing fault, such as a name that is too long, shows that nothing may be kept there.

@@ -78,6 +78,7 @@ impl Golden {
             sheaf_core::records::File { least_keep: 300, ..samples::file() },
         );
         self.check("list", samples::described_arrays());
+        self.check_second_version("list-of-later-types", samples::arrays_of_later_types());
         self.check_second_version("index-encoded", samples::encoded_index());
         self.check_second_version("manifest-encoded", samples::encoded_manifest());
         assert_eq!(samples::filled_manifest().encode()[2], 3);
@@ -137,6 +138,10 @@ impl Golden {
         assert_eq!(description.encode()[2], 3);
         self.check("description-pinned", description);
 
+        self.check(
+            "file-set-aside",
+            sheaf_core::records::File { is_set_aside: true, ..samples::file() },
+        );
         let mut pinned = samples::file();
         pinned.checkpoints[0].pin = Some(Pin::KeepEvery);
         let mut unpinned = samples::file();
