@@ -57,6 +57,8 @@ class Closes(Rig):
     def test_the_closes_of_separate_opens_count_once_for_keep(self):
         self.build("openmpi")
         for how in ["apart", "at-once"]:
+            # A provisional close that comes after the commit of its bytes commits how far the save has got.
+            self.env["SHEAF_UPDATES"] = "at-once"
             self.write(4, how, "together", "a", 0)
             self.write(4, how, how, "b", 2)
             self.assertEqual(self.contents(how), b"aabbbb")

@@ -276,12 +276,13 @@ impl Ledger {
     }
 
     /// As [`Self::commit`], for a `revision` of a draft, which `owner` then leaves. `apply` is also
-    /// told the draft's base. It is not called if another member has committed as much.
+    /// told the draft's base, and how far the save has got by now if the revision is still the newest. It is
+    /// not called if another member has committed as much.
     pub async fn commit_draft(
         &self,
         owner: AttemptId,
         (real, revision): (&FileName, &Revision),
-        apply: impl Fn(&mut File, DraftBase, u32) -> Outcome + Sync,
+        apply: impl Fn(&mut File, DraftBase, Option<&DraftSave>, u32) -> Outcome + Sync,
     ) -> Outcome {
         let mut keys = Self::draft_keys(owner, revision.draft);
         keys.push(Key::file(real).into());
@@ -298,7 +299,12 @@ impl Ledger {
                 _ if !is_open => if_closed,
                 Some(record) if is_member && record.must_commit(revision.checkpoint.number) => {
                     let base = record.base.within(&file);
-                    apply(&mut file, base, keep)
+                    // Members that close at once then need one commit between them.
+                    let is_newest = draft
+                        .checkpoints
+                        .last()
+                        .is_some_and(|it| it.number == revision.checkpoint.number);
+                    apply(&mut file, base, is_newest.then_some(&record.save), keep)
                 }
                 Some(record) if is_member => {
                     record.check_still_committed(real, &file).map(|()| Default::default())

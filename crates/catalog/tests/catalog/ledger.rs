@@ -264,7 +264,7 @@ pub async fn a_close_that_loses_its_race_does_not_wait_for_a_quorum(rig: &Rig) {
     }));
 
     let cut_off = ledger.replicated_to(Arc::new(Unreachable), Duration::from_millis(8));
-    let outcome = cut_off.commit_draft(loser, (&name, &revision), |file, _, _| add(loser, file));
+    let outcome = cut_off.commit_draft(loser, (&name, &revision), |file, _, _, _| add(loser, file));
     assert_eq!(outcome.await, Err(CatalogError::NoQuorum.into()));
 }
 

@@ -49,10 +49,10 @@ async fn commit_revision(
         time: context.host.date(),
         root,
         lineage: revision.lineage,
-        save: save.to_commit(),
         ..revision.checkpoint.clone()
     };
-    let add = |record: &mut File, base: DraftBase, keep| {
+    let add = |record: &mut File, base: DraftBase, latest: Option<&DraftSave>, keep| {
+        let save = latest.unwrap_or(save);
         let keep = record.settle_keep(context.cluster.asked_keep, keep);
         let number = next_number(base.number, file)?;
         let report = Report { checkpoint: number, ..owner.report.clone() };
@@ -61,6 +61,7 @@ async fn commit_revision(
         let new = KeptCheckpoint {
             number,
             replaces,
+            save: save.to_commit(),
             pin,
             report: Box::new(report.clone()),
             ..new.clone()
