@@ -225,9 +225,9 @@ impl InFolder {
     ) -> Result<Outcome, SheafError> {
         let (open, mut save) = self.begun(attempt.id)?;
         let reads_back = open.leaves_only_one(attempt);
-        let OpenSave { base, objects, origin, replaces, is_unread, pinned, .. } = open;
+        let OpenSave { base, objects, origin, replaces, progress, is_unread, pinned, .. } = open;
         let pin = attempt.pin_at_save(checkpoint.number);
-        let checkpoint = KeptCheckpoint { replaces, pin, ..checkpoint };
+        let checkpoint = KeptCheckpoint { replaces, pin, save: progress, ..checkpoint };
         let policy = attempt.file_policy.ok_or_else(out_of_turn)?;
         let earlier = base.as_ref().map(Found::numbers_so_far).unwrap_or_default();
         let says_keep = attempt.context.cluster.folder.is_some_and(|it| it.keep.is_some());
