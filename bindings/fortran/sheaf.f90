@@ -147,7 +147,9 @@ module sheaf
     integer, private :: length = 0
     ! A hash table, by name and start. Each bucket has the first of a chain of variables, or 0.
     integer, allocatable, private :: buckets(:)
+    ! Only the first `attribute_count` are in use.
     type(attribute), allocatable, private :: attributes(:)
+    integer, private :: attribute_count = 0
     ! The array_call whose `add_fields` has been given this layout. A copy that the model keeps is at
     ! another address than `home`, and belongs to no call.
     type(c_ptr), private :: current_call = c_null_ptr
@@ -841,11 +843,12 @@ contains
     end if
 
     if (.not. allocated(layout%attributes)) allocate(layout%attributes(0))
-    do at = 1, size(layout%attributes)
+    do at = 1, layout%attribute_count
       if (layout%attributes(at)%name == new%name .and. layout%attributes(at)%array == new%array) exit
     end do
+    layout%attribute_count = max(layout%attribute_count, at)
     if (at > size(layout%attributes)) then
-      allocate(longer(at))
+      allocate(longer(2 * at))
       longer(:at - 1) = layout%attributes
       call move_alloc(longer, layout%attributes)
     end if
@@ -1166,8 +1169,8 @@ contains
     metadata = c_metadata(c_loc(lists%dimensions), named)
     if (.not. allocated(layout%attributes)) return
 
-    allocate(lists%attributes(size(layout%attributes)))
-    do at = 1, size(layout%attributes)
+    allocate(lists%attributes(layout%attribute_count))
+    do at = 1, layout%attribute_count
       associate (from => layout%attributes(at), to => lists%attributes(at))
         to = c_attribute(name=c_loc(from%name), type=from%type, count=from%count)
         if (len(from%array) > 0) to%array = c_loc(from%array)
