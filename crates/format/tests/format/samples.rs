@@ -143,6 +143,7 @@ pub fn report() -> Report {
         file_size: 4_000_000_000_000,
         saved_by: Some(attempt(7)),
         arrays: Contents::default(),
+        kept: Vec::new(),
         has_list: false,
         has_copies: false,
         bytes: 3_000_000_000,
@@ -188,6 +189,7 @@ pub fn file() -> File {
     File {
         draft: None,
         least_keep: 0,
+        is_set_aside: false,
         checkpoints: vec![
             kept(50),
             KeptCheckpoint { arrays: RecordedArrays(arrays()), ..kept(60) },
@@ -264,6 +266,7 @@ pub fn folder_file(format: Format) -> File {
         policy,
         draft: None,
         least_keep: 0,
+        is_set_aside: false,
         damaged: Vec::new(),
     }
 }
