@@ -19,6 +19,8 @@ module sheaf
   private
   public :: sheaf_join, sheaf_join_as, sheaf_leave, sheaf_rank, sheaf_size, sheaf_last_error
   public :: sheaf_save, sheaf_load, sheaf_begin_save, sheaf_test, sheaf_wait, sheaf_lend
+  public :: sheaf_resume, sheaf_resume_pieces, sheaf_checkpoints, sheaf_find, sheaf_inquire
+  public :: sheaf_go_back, sheaf_pin, sheaf_unpin
   public :: sheaf_map_new, sheaf_map_free, sheaf_should_stop, sheaf_version
   public :: sheaf_write_all, sheaf_read_all, sheaf_get_attribute, sheaf_get_dimension
 
@@ -26,9 +28,14 @@ module sheaf
     SHEAF_EXPIRED = 3, SHEAF_PEER_LOST = 4, SHEAF_UNAVAILABLE = 5, SHEAF_NO_SPACE = 6, &
     SHEAF_CORRUPT = 7, SHEAF_CONFLICT = 8, SHEAF_DENIED = 9, SHEAF_NO_MEMORY = 10
 
+  ! The types of cells, as sheaf_inquire gives them.
+  integer, parameter, public :: SHEAF_INT8 = 1, SHEAF_INT16 = 2, SHEAF_INT32 = 3, SHEAF_INT64 = 4, &
+    SHEAF_UINT8 = 5, SHEAF_UINT16 = 6, SHEAF_UINT32 = 7, SHEAF_UINT64 = 8, SHEAF_FLOAT32 = 9, &
+    SHEAF_FLOAT64 = 10, SHEAF_COMPLEX64 = 11, SHEAF_COMPLEX128 = 12, SHEAF_CHAR = 13, SHEAF_BOOL = 14, &
+    SHEAF_FLOAT16 = 15, SHEAF_BFLOAT16 = 16, SHEAF_FLOAT8_E4M3FN = 17, SHEAF_FLOAT8_E5M2 = 18
+
   integer, parameter :: MAX_AXES = 8, MAX_RANK = 15, ORDER_C = 0, ORDER_FORTRAN = 1
-  integer, parameter :: INT8 = 1, INT16 = 2, INT32 = 3, INT64 = 4, FLOAT32 = 9, FLOAT64 = 10
-  integer, parameter :: COMPLEX64 = 11, COMPLEX128 = 12, CHARS = 13, BOOL = 14, UTF8 = 100
+  integer, parameter :: UTF8 = 100
   ! SHEAF_MAPPED, which is the count along an axis that a map has.
   integer(c_int64_t), parameter :: MAPPED = ibset(int(z"6d6170", c_int64_t), 63)
   ! The library refuses a longer name, so one that has been cut to this length is refused too.
@@ -213,6 +220,32 @@ module sheaf
       import
       type(c_ptr), value :: job
     end function
+
+    integer(c_int) function on_checkpoint(job, file, checkpoint) bind(c)
+      import
+      type(c_ptr), value :: job
+      character(kind=c_char), intent(in) :: file(*)
+      integer(c_int64_t), value :: checkpoint
+    end function
+
+    integer(c_int) function loading(job, file, checkpoint, arrays, count) bind(c)
+      import
+      type(c_ptr), value :: job
+      character(kind=c_char), intent(in) :: file(*)
+      integer(c_int64_t), intent(inout) :: checkpoint
+      type(sheaf_array) :: arrays(*)
+      integer(c_size_t), value :: count
+    end function
+
+    integer(c_int) function reading(job, file, checkpoint, pieces, count, buffer) bind(c)
+      import
+      type(c_ptr), value :: job
+      character(kind=c_char), intent(in) :: file(*)
+      integer(c_int64_t), intent(inout) :: checkpoint
+      type(sheaf_piece), intent(in) :: pieces(*)
+      integer(c_size_t), value :: count
+      type(c_ptr), value :: buffer
+    end function
   end interface
 
   ! What a run of `add_fields` does with each variable.
@@ -244,6 +277,13 @@ module sheaf
   procedure(of_job), bind(c, name="sheaf_size") :: c_size
   procedure(of_job), bind(c, name="sheaf_test") :: c_test
   procedure(of_job), bind(c, name="sheaf_wait") :: c_wait
+  procedure(loading), bind(c, name="sheaf_load") :: c_load
+  procedure(loading), bind(c, name="sheaf_resume") :: c_resume
+  procedure(reading), bind(c, name="sheaf_read_all") :: c_read_all
+  procedure(reading), bind(c, name="sheaf_resume_pieces") :: c_resume_pieces
+  procedure(on_checkpoint), bind(c, name="sheaf_go_back") :: c_go_back
+  procedure(on_checkpoint), bind(c, name="sheaf_pin") :: c_pin
+  procedure(on_checkpoint), bind(c, name="sheaf_unpin") :: c_unpin
 
   interface
     integer(c_int) function c_join(job) bind(c, name="sheaf_join")
@@ -300,15 +340,6 @@ module sheaf
       integer(c_size_t), intent(inout) :: count
     end function
 
-    integer(c_int) function c_load(job, file, checkpoint, arrays, count) bind(c, name="sheaf_load")
-      import
-      type(c_ptr), value :: job
-      character(kind=c_char), intent(in) :: file(*)
-      integer(c_int64_t), intent(inout) :: checkpoint
-      type(sheaf_array) :: arrays(*)
-      integer(c_size_t), value :: count
-    end function
-
     integer(c_int) function c_write_all(job, file, checkpoint, file_size, pieces, count, buffer) &
         bind(c, name="sheaf_write_all")
       import
@@ -320,15 +351,27 @@ module sheaf
       type(c_ptr), value :: buffer
     end function
 
-    integer(c_int) function c_read_all(job, file, checkpoint, pieces, count, buffer) &
-        bind(c, name="sheaf_read_all")
+    integer(c_int) function c_checkpoints(job, file, numbers, count) bind(c, name="sheaf_checkpoints")
+      import
+      type(c_ptr), value :: job
+      character(kind=c_char), intent(in) :: file(*)
+      integer(c_int64_t), intent(inout) :: numbers(*)
+      integer(c_size_t), intent(inout) :: count
+    end function
+
+    integer(c_int) function c_find(job, file, checkpoint, arrays) bind(c, name="sheaf_find")
       import
       type(c_ptr), value :: job
       character(kind=c_char), intent(in) :: file(*)
       integer(c_int64_t), intent(inout) :: checkpoint
-      type(sheaf_piece), intent(in) :: pieces(*)
-      integer(c_size_t), value :: count
-      type(c_ptr), value :: buffer
+      integer(c_size_t), intent(inout) :: arrays
+    end function
+
+    integer(c_int) function c_inquire(job, index, array) bind(c, name="sheaf_inquire")
+      import
+      type(c_ptr), value :: job
+      integer(c_size_t), value :: index
+      type(sheaf_array), intent(inout) :: array
     end function
 
     integer(c_int) function c_map_new(ids, count, owned, map) bind(c, name="sheaf_map_new")
@@ -589,14 +632,41 @@ contains
     integer, intent(out) :: status
     procedure(adding), optional :: add_fields
     type(loan), intent(in), optional :: lent(:)
-    type(array_call), target :: this
     integer(c_int64_t) :: number
     number = number_in(checkpoint)
+    call load_by(c_load, job, file, number, layout, status, add_fields, lent)
+    call store_number(checkpoint, number, status)
+  end subroutine
+
+  ! Loads the newest checkpoint that is whole, and stores its number. That is 0 if the file has none.
+  recursive subroutine sheaf_resume(job, file, checkpoint, layout, status, add_fields, lent)
+    type(sheaf_job), intent(in) :: job
+    character(len=*), intent(in) :: file
+    class(*), intent(inout), target :: checkpoint
+    type(sheaf_layout), target :: layout
+    integer, intent(out) :: status
+    procedure(adding), optional :: add_fields
+    type(loan), intent(in), optional :: lent(:)
+    integer(c_int64_t) :: number
+    number = 0
+    call load_by(c_resume, job, file, number, layout, status, add_fields, lent)
+    call store_number(checkpoint, number, status)
+  end subroutine
+
+  recursive subroutine load_by(load, job, file, number, layout, status, add_fields, lent)
+    procedure(loading) :: load
+    type(sheaf_job), intent(in) :: job
+    character(len=*), intent(in) :: file
+    integer(c_int64_t), intent(inout) :: number
+    type(sheaf_layout), target :: layout
+    integer, intent(out) :: status
+    procedure(adding), optional :: add_fields
+    type(loan), intent(in), optional :: lent(:)
+    type(array_call), target :: this
     call prepare(this, job, layout, MEASURING, add_fields, lent)
     call list(this)
-    status = c_load(job%handle, c_text(file), number, this%arrays, size(this%arrays, kind=c_size_t))
+    status = load(job%handle, c_text(file), number, this%arrays, size(this%arrays, kind=c_size_t))
     call c_end_call(job%handle, has_begun=0_c_int)
-    call store_number(checkpoint, number, status)
   end subroutine
 
   recursive subroutine sheaf_write_all(job, file, checkpoint, file_size, pieces, buffer, status)
@@ -624,14 +694,38 @@ contains
     type(sheaf_piece), intent(in) :: pieces(:)
     type(*), intent(inout), target :: buffer(..)
     integer, intent(out) :: status
+    call read_by(c_read_all, job, file, checkpoint, pieces, buffer, status)
+  end subroutine
+
+  recursive subroutine sheaf_resume_pieces(job, file, checkpoint, pieces, buffer, status)
+    type(sheaf_job), intent(in) :: job
+    character(len=*), intent(in) :: file
+    class(*), intent(inout) :: checkpoint
+    type(sheaf_piece), intent(in) :: pieces(:)
+    type(*), intent(inout), target :: buffer(..)
+    integer, intent(out) :: status
+    call read_by(c_resume_pieces, job, file, checkpoint, pieces, buffer, status)
+  end subroutine
+
+  recursive subroutine read_by(read, job, file, checkpoint, pieces, buffer, status)
+    procedure(reading) :: read
+    type(sheaf_job), intent(in) :: job
+    character(len=*), intent(in) :: file
+    class(*), intent(inout) :: checkpoint
+    type(sheaf_piece), intent(in) :: pieces(:)
+    type(*), intent(inout), target :: buffer(..)
+    integer, intent(out) :: status
     type(cells) :: found
     integer(c_int8_t), allocatable, target :: packed(:)
     type(c_ptr) :: bytes
     integer(c_int64_t) :: number
     number = number_in(checkpoint)
     call find_buffer(buffer, pieces, found, packed, bytes)
-    status = c_read_all(job%handle, c_text(file), number, pieces, size(pieces, kind=c_size_t), bytes)
-    if (allocated(packed) .and. status == SHEAF_OK) call unpack_to(found, bytes, size(packed, kind=c_size_t))
+    status = read(job%handle, c_text(file), number, pieces, size(pieces, kind=c_size_t), bytes)
+    ! A resume that finds no checkpoint succeeds, and has read nothing.
+    if (allocated(packed) .and. status == SHEAF_OK .and. number /= 0) then
+      call unpack_to(found, bytes, size(packed, kind=c_size_t))
+    end if
     call store_number(checkpoint, number, status)
   end subroutine
 
@@ -681,7 +775,100 @@ contains
       end if
     type is (integer(c_int64_t))
       checkpoint = number
+    class default
+      status = c_fail(int(SHEAF_INVALID, c_int), c_text("a checkpoint's number is an integer of 32 or 64 bits"))
     end select
+  end subroutine
+
+  ! A file's checkpoints.
+
+  ! The numbers that the file keeps, the oldest first.
+  recursive subroutine sheaf_checkpoints(job, file, numbers, status)
+    type(sheaf_job), intent(in) :: job
+    character(len=*), intent(in) :: file
+    integer(c_int64_t), allocatable, intent(out) :: numbers(:)
+    integer, intent(out) :: status
+    ! With this much room, one collective call nearly always does, as on a rank in another language.
+    integer(c_size_t), parameter :: FIRST_ROOM = 65536
+    integer(c_int64_t), allocatable :: room(:)
+    integer(c_size_t) :: count
+    count = FIRST_ROOM
+    do
+      allocate(room(count))
+      status = c_checkpoints(job%handle, c_text(file), room, count)
+      if (count <= size(room, kind=c_size_t)) exit
+      deallocate(room)
+    end do
+    if (status /= SHEAF_OK) count = 0
+    allocate(numbers(count))
+    numbers(:) = room(:count)
+  end subroutine
+
+  ! Finds a checkpoint, or the newest if `checkpoint` is 0, and says how many `arrays` it has.
+  recursive subroutine sheaf_find(job, file, checkpoint, status, arrays)
+    type(sheaf_job), intent(in) :: job
+    character(len=*), intent(in) :: file
+    class(*), intent(inout) :: checkpoint
+    integer, intent(out) :: status
+    integer, intent(out), optional :: arrays
+    integer(c_int64_t) :: number
+    integer(c_size_t) :: count
+    number = number_in(checkpoint)
+    count = 0
+    status = c_find(job%handle, c_text(file), number, count)
+    if (present(arrays)) arrays = int(count)
+    call store_number(checkpoint, number, status)
+  end subroutine
+
+  ! Describes an array, counted from 1, of the checkpoint that the last sheaf_find has found.
+  !
+  ! `shape` and `c_order` are what a load must give. `length` is that of its texts, if it has any, or 0.
+  recursive subroutine sheaf_inquire(job, index, name, status, type, shape, length, c_order)
+    type(sheaf_job), intent(in) :: job
+    integer, intent(in) :: index
+    character(len=:), allocatable, intent(out) :: name
+    integer, intent(out) :: status
+    integer, intent(out), optional :: type, length
+    integer(c_int64_t), allocatable, intent(out), optional :: shape(:)
+    logical, intent(out), optional :: c_order
+    type(sheaf_array) :: array
+    integer :: first
+    status = c_inquire(job%handle, int(index, c_size_t) - 1, array)
+    call put(name, "")
+    if (status == SHEAF_OK) call put_from_c(name, array%name)
+    if (array%order == ORDER_C) call reverse(array)
+    first = merge(2, 1, array%type == SHEAF_CHAR .and. array%axes > 0)
+    if (present(type)) type = array%type
+    if (present(length)) length = merge(int(array%shape(1)), 0, first == 2)
+    if (present(c_order)) c_order = array%order == ORDER_C .and. array%axes > first
+    if (present(shape)) then
+      allocate(shape(array%axes - first + 1))
+      shape(:) = array%shape(first:array%axes)
+    end if
+  end subroutine
+
+  subroutine sheaf_go_back(job, file, checkpoint, status)
+    type(sheaf_job), intent(in) :: job
+    character(len=*), intent(in) :: file
+    class(*), intent(in) :: checkpoint
+    integer, intent(out) :: status
+    status = c_go_back(job%handle, c_text(file), number_in(checkpoint))
+  end subroutine
+
+  subroutine sheaf_pin(job, file, checkpoint, status)
+    type(sheaf_job), intent(in) :: job
+    character(len=*), intent(in) :: file
+    class(*), intent(in) :: checkpoint
+    integer, intent(out) :: status
+    status = c_pin(job%handle, c_text(file), number_in(checkpoint))
+  end subroutine
+
+  subroutine sheaf_unpin(job, file, checkpoint, status)
+    type(sheaf_job), intent(in) :: job
+    character(len=*), intent(in) :: file
+    class(*), intent(in) :: checkpoint
+    integer, intent(out) :: status
+    status = c_unpin(job%handle, c_text(file), number_in(checkpoint))
   end subroutine
 
   ! Maps.
@@ -808,7 +995,7 @@ contains
     integer(c_int64_t), intent(inout), target :: value(..)
     integer, intent(out) :: status
     character(len=*), intent(in), optional :: array
-    call get_numbers(job, name, INT64, value, status, array)
+    call get_numbers(job, name, SHEAF_INT64, value, status, array)
   end subroutine
 
   subroutine get_float64(job, name, value, status, array)
@@ -817,7 +1004,7 @@ contains
     real(c_double), intent(inout), target :: value(..)
     integer, intent(out) :: status
     character(len=*), intent(in), optional :: array
-    call get_numbers(job, name, FLOAT64, value, status, array)
+    call get_numbers(job, name, SHEAF_FLOAT64, value, status, array)
   end subroutine
 
   recursive subroutine set(layout, name, type, value, array)
@@ -867,7 +1054,7 @@ contains
     character(len=*), intent(in) :: name
     integer(c_int32_t), intent(in), target :: value(..)
     character(len=*), intent(in), optional :: array
-    call set(layout, name, INT32, value, array)
+    call set(layout, name, SHEAF_INT32, value, array)
   end subroutine
 
   subroutine set_int64(layout, name, value, array)
@@ -875,7 +1062,7 @@ contains
     character(len=*), intent(in) :: name
     integer(c_int64_t), intent(in), target :: value(..)
     character(len=*), intent(in), optional :: array
-    call set(layout, name, INT64, value, array)
+    call set(layout, name, SHEAF_INT64, value, array)
   end subroutine
 
   subroutine set_float32(layout, name, value, array)
@@ -883,7 +1070,7 @@ contains
     character(len=*), intent(in) :: name
     real(c_float), intent(in), target :: value(..)
     character(len=*), intent(in), optional :: array
-    call set(layout, name, FLOAT32, value, array)
+    call set(layout, name, SHEAF_FLOAT32, value, array)
   end subroutine
 
   subroutine set_float64(layout, name, value, array)
@@ -891,7 +1078,7 @@ contains
     character(len=*), intent(in) :: name
     real(c_double), intent(in), target :: value(..)
     character(len=*), intent(in), optional :: array
-    call set(layout, name, FLOAT64, value, array)
+    call set(layout, name, SHEAF_FLOAT64, value, array)
   end subroutine
 
   ! The steps of a save or a load of arrays.
@@ -1197,7 +1384,7 @@ contains
     new%mapped_cells = given%mapped_cells
     new%origin = origin
     ! A list of texts has no order in any language, but its characters have two axes. They take C's.
-    new%is_in_c_order = is_in_c_order .or. (given%array%type == CHARS .and. given%array%axes == 2)
+    new%is_in_c_order = is_in_c_order .or. (given%array%type == SHEAF_CHAR .and. given%array%axes == 2)
     call put(new%name, c_text(given%name))
     if (given%refusal /= "") call refuse(new, given%refusal)
     if (given%has_dimensions) then
@@ -1295,7 +1482,7 @@ contains
   ! A default logical has several bytes, whose bits differ between compilers. A stored one has one.
   pure logical function needs_converting(listed)
     type(variable), intent(in) :: listed
-    needs_converting = listed%array%type == BOOL .and. listed%width > 1
+    needs_converting = listed%array%type == SHEAF_BOOL .and. listed%width > 1
   end function
 
   pure logical function is_mapped(array)
@@ -1409,7 +1596,7 @@ contains
     lent%array%type = int(type, c_int)
     lent%array%replicated = merge(0_c_int, 1_c_int, present(shape))
     if (len_trim(name) > NAME_ROOM) lent%refusal = "has too long a name"
-    if (axes + merge(1, 0, type == CHARS) > MAX_AXES) lent%refusal = "has too many axes"
+    if (axes + merge(1, 0, type == SHEAF_CHAR) > MAX_AXES) lent%refusal = "has too many axes"
     if (lent%refusal /= "") return
 
     if (.not. present(map)) then
@@ -1427,7 +1614,7 @@ contains
       if (lent%has_dimensions) lent%dimensions(:axes) = dimensions
       if (.not. lent%has_dimensions) lent%refusal = "needs one entry in dimensions for each axis"
     end if
-    if (type == CHARS) call add_length_axis(lent)
+    if (type == SHEAF_CHAR) call add_length_axis(lent)
   end subroutine
 
   recursive subroutine place_block(lent, shape, start, halo, halo_after)
@@ -1579,7 +1766,7 @@ contains
     integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, INT8, shape, start, halo, halo_after, dimensions, map, axis)
+    call place(lent, name, SHEAF_INT8, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 
   recursive subroutine add_int16(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
@@ -1603,7 +1790,7 @@ contains
     integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, INT16, shape, start, halo, halo_after, dimensions, map, axis)
+    call place(lent, name, SHEAF_INT16, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 
   recursive subroutine add_int32(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
@@ -1627,7 +1814,7 @@ contains
     integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, INT32, shape, start, halo, halo_after, dimensions, map, axis)
+    call place(lent, name, SHEAF_INT32, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 
   recursive subroutine add_int64(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
@@ -1651,7 +1838,7 @@ contains
     integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, INT64, shape, start, halo, halo_after, dimensions, map, axis)
+    call place(lent, name, SHEAF_INT64, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 
   recursive subroutine add_float32(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
@@ -1675,7 +1862,7 @@ contains
     integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, FLOAT32, shape, start, halo, halo_after, dimensions, map, axis)
+    call place(lent, name, SHEAF_FLOAT32, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 
   recursive subroutine add_float64(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
@@ -1699,7 +1886,7 @@ contains
     integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, FLOAT64, shape, start, halo, halo_after, dimensions, map, axis)
+    call place(lent, name, SHEAF_FLOAT64, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 
   recursive subroutine add_complex64(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
@@ -1723,7 +1910,7 @@ contains
     integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, COMPLEX64, shape, start, halo, halo_after, dimensions, map, axis)
+    call place(lent, name, SHEAF_COMPLEX64, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 
   recursive subroutine add_complex128(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
@@ -1747,7 +1934,7 @@ contains
     integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, COMPLEX128, shape, start, halo, halo_after, dimensions, map, axis)
+    call place(lent, name, SHEAF_COMPLEX128, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 
   recursive subroutine add_logical(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
@@ -1771,7 +1958,7 @@ contains
     integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, BOOL, shape, start, halo, halo_after, dimensions, map, axis)
+    call place(lent, name, SHEAF_BOOL, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 
   recursive subroutine add_bool(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
@@ -1795,7 +1982,7 @@ contains
     integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, BOOL, shape, start, halo, halo_after, dimensions, map, axis)
+    call place(lent, name, SHEAF_BOOL, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 
   recursive subroutine add_text(layout, name, data, shape, start, halo, halo_after, dimensions, map, axis)
@@ -1819,6 +2006,6 @@ contains
     integer, intent(in), optional :: axis
     type(loan) :: lent
     if (associated(data)) call find(lent, data, type_word(data))
-    call place(lent, name, CHARS, shape, start, halo, halo_after, dimensions, map, axis)
+    call place(lent, name, SHEAF_CHAR, shape, start, halo, halo_after, dimensions, map, axis)
   end function
 end module

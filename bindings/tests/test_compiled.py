@@ -93,7 +93,7 @@ class Compiled(ClusterTest):
 
     def module_works_with(self, flags):
         self.succeeds(f"gfortran {flags} -c {PREFIX}/share/sheaf/sheaf.f90")
-        for program in "interface", "copies", "types", "maps":
+        for program in "interface", "copies", "types", "maps", "restarts":
             source = REPOSITORY / f"bindings/tests/{program}.f90"
             self.succeeds(f"gfortran {flags} sheaf.o {source} $(pkg-config --libs sheaf) -o {program}")
             self.assertEqual(self.succeeds(f"sheaf run -n 3 --nodes 2 -- ./{program}"), "")

@@ -30,12 +30,12 @@ program heat
   ! What is static is added once. An allocatable array can move, so each call is lent it.
   call layout%add("step", step)
   call describe()
-  call sheaf_load(job, file, newest, layout, status, &
-                  lent=[sheaf_lend("temperature", t, shape=cells, start=first, halo=[1, 1, 1])])
-  if (status == SHEAF_NOT_COMMITTED) then
+  call sheaf_resume(job, file, newest, layout, status, &
+                    lent=[sheaf_lend("temperature", t, shape=cells, start=first, halo=[1, 1, 1])])
+  call check()
+  if (newest == 0) then
     call warm_up()
   else
-    call check()
     call say("restarted from step", step)
   end if
 

@@ -30,7 +30,7 @@ def build(compiler, source, *flags):
 def failed_checks(compiler):
     """What the module's own tests find wrong."""
     failed = []
-    for name in "interface", "copies", "types", "maps":
+    for name in "interface", "copies", "types", "maps", "restarts":
         source = f"bindings/tests/{name}.f90"
         done = attempt(RELEASE / "sheaf", "run", "-n", 3, "--", build(compiler, source), **Folder().env)
         failed += done.stdout.splitlines()
