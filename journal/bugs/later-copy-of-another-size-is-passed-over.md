@@ -12,6 +12,6 @@
 In that last case the copy may still be this file's, since a description does not name its file.
 
 **Test.** `folder/later_copy_of_another_size_is_passed_over`.
-`folder/later_copy_whose_number_a_neighbour_let_expire_is_passed_over` shows a case that is still open, and is expected to fail.
+`folder/later_copy_whose_number_a_neighbour_let_expire_is_passed_over` shows why only a neighbour that still keeps that very checkpoint excuses a copy.
 
 **Cost.** A backup from another folder that has a higher number stops the restart until it is moved or renamed.

@@ -134,23 +134,15 @@ impl Checkpoints {
         Ok(strays)
     }
 
-    /// Whether a file in the same directory has the checkpoint of which `copy` is one, or has had it.
+    /// Whether a file in the same directory has the checkpoint of which `copy` is one.
     async fn is_of_a_neighbour(&self, copy: &KeptCheckpoint) -> Result<bool, SheafError> {
         let parent = parent_dir(&self.dir);
         let names = if_visible(self.folder.list(parent).await)?;
         for name in names.iter().filter(|name| name.ends_with(CHECKPOINTS_SUFFIX)) {
             // Only its errors would have the wrong file's name.
             let neighbour = Self { dir: path_in(parent, name), ..self.clone() };
-            let has_had_it = match if_visible(neighbour.get(copy.number).await)? {
-                Some(kept) => kept.may_be((copy.number, Some(copy.attempt))),
-                None => {
-                    let newest = if_visible(neighbour.newest().await)?;
-                    newest
-                        .and_then(|it| it.description.ok())
-                        .is_some_and(|it| it.follows(copy.number))
-                }
-            };
-            if has_had_it {
+            let kept = if_visible(neighbour.get(copy.number).await)?;
+            if kept.is_some_and(|kept| kept.may_be((copy.number, Some(copy.attempt)))) {
                 return Ok(true);
             }
         }
