@@ -191,7 +191,7 @@ impl Folder {
         } else if started.is_ok() {
             let write = |spare| self.with_room_to_start(move || self.write_spare(run, spare));
             let (no_room, lost) = join(write(Spare::NoRoom), write(Spare::Lost)).await;
-            started = no_room.and(lost);
+            started = no_room.and(lost).and(self.check_links_across(&dir).await);
         }
         if started.is_err() {
             self.files.remove_tree(&dir).await.ok();
@@ -203,6 +203,28 @@ impl Folder {
                 .because(error.message.replace(&self.files.show(&dir), &self.files.show(OWN_DIR)))
         };
         started.map_err(general)
+    }
+
+    /// Fails if the file system links only within a directory, as BeeGFS did before 7.4. A job must learn
+    /// of that before it computes. Any other error shows nothing, and must not stop a restart.
+    async fn check_links_across(&self, dir: &str) -> Result<(), SheafError> {
+        let inner = format!("{dir}/links");
+        let link = async {
+            let names = self.files.list(dir).await?;
+            let Some(name) = names.iter().find(|name| name.starts_with(ALIVE)) else {
+                return Ok(());
+            };
+            self.files.make_dir(&inner).await?;
+            self.files.link(&format!("{dir}/{name}"), &format!("{inner}/link")).await
+        };
+        let linked = link.await;
+        self.files.remove_tree(&inner).await.ok();
+        match linked {
+            Err(error) if error.kind() == ErrorKind::Unsupported => {
+                Err(self.write_error("link between directories in", dir, &error))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Removes the directory of a run. None of its ranks may ask for an outcome again.
