@@ -8,6 +8,8 @@
 //! - Every call runs to its end in a task of its own, even if its caller is dropped.
 //! - An open is such a call too. If it fails halfway, it closes a descriptor and drops what that says.
 //! - A sync waits for the calls that are in progress beside it, since one may hold its error.
+//! - Once a call has failed, an open waits too. Otherwise the late errors of writers that have been given
+//!   up would fail the ones that replace them, although the cause has passed.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -38,6 +40,12 @@ struct Calls {
     last_failure: Option<(ErrorKind, String)>,
 }
 
+impl Calls {
+    fn in_progress(&self) -> Vec<Shared<oneshot::Receiver<()>>> {
+        self.running.values().cloned().collect()
+    }
+}
+
 impl SharedWrites {
     /// No files.
     pub const fn new() -> Self {
@@ -56,6 +64,8 @@ impl SharedWrites {
             return open.await;
         }
         let calls = self.calls_on(path);
+        let doomed = Some(calls.lock()).filter(|it| it.failures > 0).map(|it| it.in_progress());
+        join_all(doomed.unwrap_or_default()).await;
         let (owned_host, shared) = (host.clone(), calls.clone());
         // If the caller is dropped meanwhile, the file's close must be counted all the same.
         let watch = async move {
@@ -179,7 +189,7 @@ impl OpenFile for Writer {
         let descriptor = self.0.clone();
         self.0.start(async move { descriptor.file.sync().await }).await?;
         // A call that begins from now on cannot be given an error about what has just been synced.
-        let beside: Vec<_> = self.0.calls.lock().running.values().cloned().collect();
+        let beside = self.0.calls.lock().in_progress();
         join_all(beside).await;
         self.0.check()
     }

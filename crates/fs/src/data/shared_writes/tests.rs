@@ -98,3 +98,27 @@ fn an_open_that_fails_late_fails_the_other_writers() {
         sync.await.unwrap_err();
     });
 }
+
+#[test]
+fn late_errors_of_a_failed_writer_spare_the_one_that_replaces_it() {
+    let location = Location::folder("unused".into(), &|_| None).unwrap();
+    let runtime = Runtime::new(&Site::for_rank(&location).unwrap(), 1).unwrap();
+    let host = runtime.host();
+    let writes = SharedWrites::new();
+    let open = async |failures| {
+        let file = Arc::new(Fake { failures }) as Arc<dyn OpenFile>;
+        writes.open(&host, "image".into(), async { Ok(file) }).await.unwrap()
+    };
+    runtime.block_on(async {
+        let failures = Arc::new(Semaphore::new(1));
+        let failed = open(Some(failures.clone())).await;
+        failed.sync().await.unwrap_err();
+        assert!(poll_immediate(failed.sync()).await.is_none());
+
+        let mut replace = pin!(async { open(None).await.sync().await });
+        let early = host.timeout(std::time::Duration::from_millis(50), &mut replace).await;
+        assert!(early.is_none(), "nothing waited for the call of the failed writer");
+        failures.add_permits(1);
+        replace.await.unwrap();
+    });
+}
