@@ -633,6 +633,11 @@ These have had no second reader yet.
 | `test_named_files.py`, `patterns_as_typed_protect_nothing` | a stored file's path has a signpost, where it had to be free. The second names `segments` |
 | `neighbour_in_a_list_parts_a_name_with_a_space` | it tells a stored file by its `FILE.sheaf`, since that is now at its path too |
 | `lists_with_spaces_or_semicolons` | it names `segments`, and asks whether the bytes are at the path |
+| `flat_edit_in_place_destroys_the_checkpoint` | it edits as the owner and not as root, at three moments, and the edit must be refused. It includes `flat_edit_that_sets_the_time_back_is_replaced`, which is deleted. **Looser** for root and after `chmod u+w` |
+| `flat_saves_within_a_second_look_alike` | a fault dates all writes alike, so it always shows on the old build. It also deletes the file, and goes back |
+| the scripts of a flat file's mode: `death_within_a_flat_rename_…`, `flat_commit_undoes_…`, `flat_save_undoes_…`, `passing_error_closes_…`, `chmod_within_the_rename_…`, `colleague_who_finishes_…`, `colleagues_copy_…`, `shared_file_changes_its_group_…` | they expect the same mode without the right to write. Where a case only added that right, it changes another |
+| `going_back_passes_only_the_later_images_…` in `mark.rs` | an image counts from its birth, so more of them are refused as the user's |
+| `roots_restart_closes_the_list_of_arrays` | root makes the owner's copy, since root's older image is closed |
 | `static_pnetcdf_cannot_restart` | it names `segments`, and has a case in `flat` too |
 
 ## With late aborts, error handlers and static Fortran variables

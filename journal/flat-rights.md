@@ -45,6 +45,36 @@ The simulator has one user, and so never makes the copy. A script kills the coll
 A colleague's image may need no copy at the last look, and the `chmod` come just after that. This was lost with a warning, or in silence if it widened the rights.
 Now the copy follows: it takes its rights from the old file, which is still held open, and replaces the image in the same turn.
 
+## Read-only, and closed once it has lost the name
+
+An edit in place destroyed the checkpoint, and after `chmod 600` others still read the older images. So an image is read-only from before its commit, and its owner's alone once another has the name.
+A separate copy as `DIR/FILE` would stop root's edits too, but a save of 512 MiB took 3.0 s against 0.6 s.
+
+| problem | what was done | why not otherwise |
+| --- | --- | --- |
+| Every save withdrew its claim by changing the image's mark, and lending the right to write for that could undo a user's `chmod` | A copy of the mark on its directory withdraws the claim | The directory's first mark is rewritten by expiry. A file was tried, and was one that `verify` did not check |
+| A colleague cannot read a closed image's mark, and would not count it towards `keep` | He reads that copy | |
+| In a container, the group's right to write showed that a hidden group was the team's, and the first colleague's save now locked the owner out | The directory's mode stands in for it | |
+| A second publisher closes the old image, and the first takes that for a user's `chmod` and passes it on | A closed image has the sticky bit. That also ends the search for open ones | Mode 400 alone is one that users choose too |
+| Linux lets only the owner link a read-only file, so a colleague's draft could not inherit it | He copies it, as from `SHEAF_FROM` | A right to write would let him edit it |
+| Only its owner can close an image | Whoever replaces it makes a closed copy, after the outcome. A list lets its saver read that | Leaving it open breaks the rule for every group that takes turns |
+| | The image is closed, and not its directory | That would hide the description, and colleagues' saves could not let it expire |
+
+A draft is closed to all other users. It used to stay open to the folder's writers, so that they could free it.
+
+## A second of its own
+
+`rsync -aH` took two versions of one length and second for the same, and linked the newer checkpoint to the older bytes.
+Waiting for the next second would allow one flat save a second, and flat is now the default for `SHEAF_FILES`, where a model may close a file for each field. So the image is dated in the next free second instead.
+Going back notes the latest date, and tells older images by their time of birth. Where the file system has none, or refuses the date, the save waits. A file that is removed and made anew starts from the clock again.
+
+## Room after a dead job
+
+At 8 MB/s, the first flat save after a killed job took 104 s against 32 s, and one after a power cut could get `SHEAF_NO_SPACE` with enough room free.
+A write that found no room cost a copy of the image, and the late errors of its writers failed those that replaced them.
+A job's first flat save now frees what dead jobs have left before it writes, if the last save's bytes would not fit. A new writer waits for the calls of one that has failed.
+The 30 s in which a dead job is told from a slow one remain, also in `segments`.
+
 ## What no design can give
 
 A `chmod` between the saver's last look and its rename is lost if the job dies before its next call.

@@ -10,9 +10,9 @@
 
 **Fix.** From the start, a flat file's draft is closed to whoever may not write its directory. Looking again at each sync lost: it leaves unsynced writes and a dead job's draft open.
 
-**Still open.** Those who may write the folder keep their access after the `chmod`, since they must be able to free a dead job's draft.
+Those who may write the folder kept their access, so that they could free a dead job's draft. It is now closed to them too.
 
 **Test.** `interfaces/draft_stays_readable_after_its_flat_file_is_closed`.
-`interfaces/draft_of_a_closed_flat_file_stays_open_to_the_folders_writers` shows a case that is still open, and is expected to fail.
+`interfaces/draft_of_a_closed_flat_file_stays_open_to_the_folders_writers` shows that.
 
 **Cost.** One change of mode for each draft of a flat file.

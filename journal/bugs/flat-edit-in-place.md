@@ -6,6 +6,6 @@
 
 **Cause.** `DIR/FILE` is a hard link to the checkpoint's image. Its mark holds while its time and length are unchanged, and a save then does not read it.
 
-**Fix.** None yet.
+**Fix.** The image is [read-only](../flat-rights.md). Root, or `chmod u+w`, can still edit it.
 
-**Test.** `folder/flat_edit_in_place_destroys_the_checkpoint` and `folder/flat_edit_that_sets_the_time_back_is_replaced`, which are expected to fail.
+**Test.** `folder/flat_edit_in_place_destroys_the_checkpoint`.

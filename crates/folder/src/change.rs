@@ -72,6 +72,8 @@ pub struct Change {
     pub(super) staged: Arc<OnceLock<Staged>>,
     /// Whether this process has given the flat file's name to its image.
     pub(super) has_placed_image: Arc<AtomicBool>,
+    /// Whether it has left an image open that has lost that name.
+    pub(super) may_have_open_images: Arc<AtomicBool>,
     /// The flat file as it was when this change last found that it may replace it.
     pub(super) vetted: Arc<Mutex<Option<Stamp>>>,
     /// The images that this change has read, and found to have all the bytes of their checkpoints.
@@ -101,6 +103,7 @@ impl Folder {
             fate: Fate::Deleted,
             staged: Arc::default(),
             has_placed_image: Arc::default(),
+            may_have_open_images: Arc::default(),
             vetted: Arc::default(),
             compared: Arc::default(),
         })

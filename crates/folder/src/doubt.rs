@@ -249,7 +249,7 @@ impl Change {
             let image = self.image_of(kept.number, kept.attempt);
             // Otherwise each of the next saves would read it again.
             if let Some(stamp) = self.as_compared(&kept).await?
-                && let Some(mark) = self.mark_on(&image).await?.as_compared(stamp)
+                && let Some(mark) = self.mark_in_force(&image).await?.as_compared(stamp)
             {
                 self.change_mark(&image, mark).await?;
             }

@@ -26,9 +26,7 @@ use sheaf_core::draft::DraftOrigin;
 use sheaf_core::folder::{DRAFTS_DIR, RUNS_DIR, Ticket, parse_run, run_dir};
 use sheaf_core::image::Root;
 use sheaf_core::records::File;
-use sheaf_core::{
-    AttemptId, Checkpoint, FileName, ObjectId, Report, RunId, SheafError, Status, timeouts,
-};
+use sheaf_core::{AttemptId, Checkpoint, ObjectId, Report, RunId, SheafError, Status, timeouts};
 use sheaf_format::folder::{from_file, to_file};
 use sheaf_net::Backoff;
 
@@ -167,13 +165,9 @@ impl StoredDraft {
         &self.dir
     }
 
-    /// Closes it to whoever cannot read the flat `file`. It must have no objects yet.
-    ///
-    /// No `chmod` of that file can reach the draft. So it is also closed to all who could not free it.
-    pub async fn close_like_flat(&self, file: &FileName) -> Result<(), SheafError> {
-        let Self { folder, dir, .. } = self;
-        folder.files.close_to_onlookers(dir).await.map_err(folder.cannot("close", dir))?;
-        folder.files.restrict_like(dir, file.as_str()).await.map_err(folder.cannot("close", dir))
+    /// Closes it to all other users. It must have no objects yet.
+    pub async fn close(&self) -> Result<(), SheafError> {
+        self.folder.files.close_dir(&self.dir).await.map_err(self.folder.cannot("close", &self.dir))
     }
 
     /// What a checkpoint that is made from this `revision` of it says of itself.

@@ -330,7 +330,7 @@ impl StoredDraft {
         if work_dir_around(&self.dir).is_some() {
             return Ok(());
         }
-        self.folder.files.close_dir(&self.dir).await.map_err(self.folder.cannot("close", &self.dir))
+        self.close().await
     }
 
     pub(super) async fn is_of(&self, file: &FileName) -> Result<bool, SheafError> {

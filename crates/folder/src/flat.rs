@@ -174,11 +174,16 @@ impl Change {
     /// Stages the sealed file at `image`. This may be repeated: a link that lands late can only make
     /// the same image be published again, in the same turn.
     pub(super) async fn stage_image(&self, image: &str) -> Result<(), SheafError> {
-        let (folder, staged) = (&self.folder, format!("{}/{IMAGE}", self.dir_before_turn()));
+        let (folder, staged) = (&self.folder, self.image_before_turn());
         match folder.files.link(image, &staged).await {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
             linked => linked.map_err(folder.cannot("write", &staged)),
         }
+    }
+
+    /// Where the image is staged, until the change has the turn.
+    pub(super) fn image_before_turn(&self) -> String {
+        format!("{}/{IMAGE}", self.dir_before_turn())
     }
 
     /// Where the image is staged, once the change has the turn.
@@ -297,6 +302,9 @@ impl Change {
             return Err(folder.undone(self.target()));
         }
         self.withdraw_claim(&image, has_image && is_published).await?;
+        // A damaged older image must not hold up the outcome. The save tries again after that.
+        let left = Box::pin(self.close_former_images(number)).await;
+        self.may_have_open_images.store(!left.is_ok_and(|left| left.is_empty()), Relaxed);
         Ok(is_published)
     }
 

@@ -18,7 +18,7 @@ use sheaf_store::Image;
 
 use super::afresh::unless_absent;
 use super::change::Change;
-use super::ownership::unless_unreadable;
+use super::ownership::{saver_of, unless_unreadable};
 use super::read_array_list;
 
 /// What a staged file is.
@@ -97,9 +97,14 @@ impl Change {
         let Kind::Image { path, .. } = kind else {
             return Ok(self.list_at(staged).await?.is_some());
         };
-        unless_unreadable(
-            files.is_same_file(staged, path).await.map_err(files.error("look at", path)),
-        )
+        let is_link = files.is_same_file(staged, path).await.map_err(files.error("look at", path));
+        if unless_unreadable(is_link)? {
+            return Ok(true);
+        }
+        // It may be a copy. Nobody can mark a file that he may not write.
+        let found = unless_unreadable(self.folder.stamp(staged).await)?.zip(saver_of(path));
+        let Some((stamp, saver)) = found else { return Ok(false) };
+        Ok(self.mark_on(staged).await?.is_image_of(stamp, saver))
     }
 
     /// The text at `path`, if that is a list of arrays.
@@ -170,7 +175,7 @@ impl Change {
         tracing::warn!("{shown} may have missed a change of its rights: {why}");
     }
 
-    fn name_for_copy(&self, staged: &str) -> String {
+    pub(super) fn name_for_copy(&self, staged: &str) -> String {
         format!("{staged}-copy-{:016x}", self.folder.host.random())
     }
 
@@ -200,7 +205,7 @@ impl Change {
     }
 
     /// Copies the `image` of checkpoint `number` through its checksums, and marks the `copy` as that image.
-    async fn copy_sealed(
+    pub(super) async fn copy_sealed(
         &self,
         number: Checkpoint,
         image: &str,
@@ -227,7 +232,35 @@ impl Change {
         let home = folder.stamp(&checkpoints.dir).await?.unwrap_or_default();
         folder.outwait_time_grain(stamp).await;
         // It follows no other checkpoint, since going back could not find it in order to disown it.
-        self.change_mark(copy, Mark::new(stamp, home, None, &[(number, Some(kept.attempt))])).await
+        self.change_mark(copy, Mark::new(stamp, home, None, &[(number, Some(kept.attempt))]))
+            .await?;
+        folder.make_read_only(copy).await
+    }
+
+    /// Stages the `image` of checkpoint `number` again. Linux lets only its owner link a read-only
+    /// file, so a colleague stages a copy.
+    pub(super) async fn stage_image_or_copy(
+        &self,
+        number: Checkpoint,
+        image: &str,
+    ) -> Result<(), SheafError> {
+        let folder = &self.folder;
+        let staged = self.image_before_turn();
+        match self.stage_image(image).await {
+            Err(why) if why.status == Status::Invalid => {
+                let copy = self.name_for_copy(&staged);
+                self.copy_with_rights(image, &copy, Kind::Image { number, path: image }).await?;
+                folder.rename_once(&copy, &staged).await?;
+            }
+            linked => linked?,
+        }
+        // The image may be closed, and a file that has been deleted has no rights to open it by.
+        if self.target_stamp().await?.is_none()
+            && let Some(newest) = self.checkpoints.images().await?.pop().filter(|it| it != image)
+        {
+            folder.files.take_rights(&staged, &newest).await.ok();
+        }
+        Ok(())
     }
 
     fn has_changed(&self, path: &str) -> SheafError {

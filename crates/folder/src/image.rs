@@ -15,6 +15,7 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
 
+use futures::future::try_join3;
 use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_core::arrays::Contents;
 use sheaf_core::extents::Extents;
@@ -26,6 +27,7 @@ use sheaf_net::{Budget, Buffer};
 use sheaf_store::Image;
 
 use super::image_move::Move;
+use super::ownership::unless_unreadable;
 use super::writer::as_write_error;
 use super::{Folder, Save};
 
@@ -144,7 +146,24 @@ impl Save {
             self.change.folder.rename_once(&copy, &image).await?;
             self.progress.lock().sealing = Sealing::Sealed;
         }
+        self.date_image().await?;
         self.change.stage_image(&image).await
+    }
+
+    /// Gives the image a later second than any that the flat file has had, or `rsync` could take one for the other.
+    async fn date_image(&self) -> Result<(), SheafError> {
+        let change = &self.change;
+        let (folder, image) = (&change.folder, self.image());
+        let base = self.base.and_then(|(number, saver)| Some(change.image_of(number, saver?)));
+        let base = async {
+            let Some(base) = &base else { return Ok(None) };
+            unless_unreadable(folder.stamp(base).await)
+        };
+        let (file, base, gone_back) =
+            try_join3(change.target_stamp(), base, change.gone_back()).await?;
+        let times = [file, base].into_iter().flatten().map(|stamp| stamp.modified);
+        let earlier = times.chain(gone_back.latest_date()).collect();
+        folder.files.date_after(&image, earlier).await.map_err(folder.cannot("finish", &image))
     }
 
     /// Copies the image to a new file, and gives the path of that.
@@ -220,6 +239,11 @@ impl Folder {
         let windows = stream::try_unfold(range, |rest| source.next_window(rest, self.stripe));
         // The compiler cannot otherwise tell that the stream may move between threads.
         windows.boxed().try_for_each_concurrent(WINDOWS_AT_ONCE, copy).await
+    }
+
+    /// The flat file is its checkpoint's only copy, so the file system must refuse an edit in place.
+    pub(super) async fn make_read_only(&self, image: &str) -> Result<(), SheafError> {
+        self.files.make_read_only(image).await.map_err(self.cannot("protect", image))
     }
 
     /// Waits until an edit would change the time of an image that has this `stamp`.

@@ -15,8 +15,8 @@
 //! | one process at a time changes a file, although any may die or pause | [`change`], [`aside`] |
 //! | all ranks get one outcome | [`runs`], [`messages`], [`spare`], [`refusal`], [`unannounced`] |
 //! | a flat image is written, and then never again | [`image`], [`image_move`] |
-//! | a flat checkpoint becomes an ordinary file | [`flat`], [`flat_rights`], [`displace`] |
-//! | a file of the user's is told from Sheaf's own | [`ownership`] |
+//! | a flat checkpoint becomes an ordinary file | [`flat`], [`flat_rights`], [`displace`], [`former_images`] |
+//! | a file of the user's is told from Sheaf's own | [`ownership`], [`spare_marks`] |
 //! | the opens of a job write one file together | [`draft`], [`draft_place`], [`vouching`] |
 //! | what dead jobs have left is freed | [`sweep`], [`hints`], [`overdue`] |
 //!
@@ -45,6 +45,7 @@ mod draft_place;
 mod expiry;
 mod flat;
 mod flat_rights;
+mod former_images;
 mod hints;
 mod image;
 mod image_move;
@@ -68,6 +69,7 @@ mod reserve;
 mod runs;
 mod save;
 mod spare;
+mod spare_marks;
 mod storage;
 mod stuck;
 mod survey;

@@ -2,16 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
-use sheaf_core::folder::{group_of, object_path, parse_object};
+use sheaf_core::folder::{flat_image, group_of, object_path, parse_object};
 use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
-use sheaf_fs::{FileKind, OpenMode, parent_dir};
+use sheaf_fs::{FileKind, OpenFile, OpenMode, parent_dir};
 use sheaf_net::Buffer;
 use sheaf_store::GivenUp;
 
 use super::Folder;
 use super::afresh::{may_be_stale, unless_absent};
+use super::ownership::read_range;
 
 /// Calls to the file system that one process has in flight. Each waits for a round trip.
 pub const AT_ONCE: usize = 32;
@@ -169,8 +171,41 @@ impl Folder {
         match linked {
             // No other file ever has this name, so an earlier try has made it.
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            // Linux lets only its owner link a read-only file, which a flat image is.
+            Err(error)
+                if error.kind() == ErrorKind::Unsupported
+                    && object == flat_image(object.attempt) =>
+            {
+                Box::pin(self.copy_object(&source, &target)).await
+            }
             linked => linked.map_err(self.cannot("link", &source)),
         }
+    }
+
+    /// Copies the file `source` with its holes. Whoever reads the copy checks its checksums.
+    async fn copy_object(&self, source: &str, target: &str) -> Result<(), SheafError> {
+        if self.exists(target).await? {
+            return Ok(());
+        }
+        tracing::info!("copying {}, which only its owner can link", self.files.show(source));
+        let failed = || self.files.error("copy", source);
+        let size = self.files.stamp(source).await.map_err(failed())?.length;
+        let from = self.files.open(source, OpenMode::Read).await.map_err(failed())?;
+        let fill = |to: Arc<dyn OpenFile>| async move {
+            let mut start = from.skip_holes(0).await.map_err(failed())?;
+            while start < size {
+                let range = ByteRange::new(start, size.min(start + self.stripe));
+                let bytes = read_range(&*from, range).await.map_err(failed())?;
+                let written = to.write([range].into_iter().collect(), bytes.freeze()).await;
+                written.map_err(self.cannot("write", target))?;
+                start = from.skip_holes(range.end).await.map_err(failed())?;
+            }
+            Ok(())
+        };
+        // An object that has its name is taken for whole.
+        let private = format!("{target}-copy-{:016x}", self.host.random());
+        self.fill_like(&private, source, size, fill).await?;
+        self.rename_once(&private, target).await
     }
 
     /// Does what may be needed before `object` can be created in `dir`. It never makes `dir` itself,

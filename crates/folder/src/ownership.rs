@@ -38,6 +38,10 @@ use super::{Checkpoints, Folder, Save};
 /// In a checkpoint's directory, a file with the mark of an image that cannot carry one itself.
 const MARK_BESIDE: &str = "image-mark";
 
+fn mark_beside(image: &str) -> String {
+    format!("{}/{MARK_BESIDE}", parent_dir(image))
+}
+
 /// What is missing, closed or no regular file is evidence of nothing. Any other error may pass.
 pub(super) fn unless_unreadable<T: Default>(
     result: Result<T, SheafError>,
@@ -48,13 +52,13 @@ pub(super) fn unless_unreadable<T: Default>(
     }
 }
 
-async fn read_range(file: &dyn OpenFile, range: ByteRange) -> io::Result<Buffer> {
+pub(super) async fn read_range(file: &dyn OpenFile, range: ByteRange) -> io::Result<Buffer> {
     let buffer = Buffer::new(range.len() as usize).map_err(|_| ErrorKind::OutOfMemory)?;
     file.read(Extents::from_iter([range]), buffer).await
 }
 
 /// The attempt that has saved the image at `path`.
-fn saver_of(path: &str) -> Option<AttemptId> {
+pub(super) fn saver_of(path: &str) -> Option<AttemptId> {
     Some(parse_object(path.rsplit('/').next()?)?.attempt)
 }
 
@@ -265,13 +269,9 @@ impl Save {
             .map_err(folder.cannot("mark", &image))?;
         if self.change.mark_on(&image).await?.is_missing() {
             // If this is lost, the next save reads the file.
-            folder
-                .files
-                .write_unsynced(&format!("{}/{MARK_BESIDE}", self.dir()), mark.0)
-                .await
-                .ok();
+            folder.files.write_unsynced(&mark_beside(&image), mark.0).await.ok();
         }
-        Ok(())
+        folder.make_read_only(&image).await
     }
 
     /// Whether the name of the flat file is free, or stands for one of its images.
@@ -426,9 +426,11 @@ impl Change {
         if !mark.is_missing() {
             return Ok(mark.is_image_of(stamp, attempt));
         }
+        if self.spare_mark(image).await?.is_image_of(stamp, attempt) {
+            return Ok(true);
+        }
         // No other file's time can stand in for the mark, since a copy of the folder may reset them all.
-        let beside = format!("{}/{MARK_BESIDE}", parent_dir(image));
-        let beside = unless_unreadable(self.folder.read(&beside).await)?;
+        let beside = unless_unreadable(self.folder.read(&mark_beside(image)).await)?;
         Ok(Mark(beside.unwrap_or_default()).is_image_of(stamp, attempt))
     }
 
@@ -463,7 +465,7 @@ impl Change {
     }
 
     async fn is_claimed_by(&self, image: &str, stamp: Stamp) -> Result<bool, SheafError> {
-        let claims = self.mark_on(image).await?.claims(stamp);
+        let claims = self.mark_in_force(image).await?.claims(stamp);
         Ok(claims && self.may_speak_for(parent_dir(image), stamp).await?)
     }
 
@@ -474,10 +476,13 @@ impl Change {
         image: &str,
         has_replaced: bool,
     ) -> Result<(), SheafError> {
-        let mark = self.mark_on(image).await?;
+        let mark = self.mark_in_force(image).await?;
         let Some(rest) = mark.without_claim() else { return Ok(()) };
         // The staged name has been lost, and a restart needs the claim.
         if !has_replaced && self.target_stamp().await?.is_some_and(|stamp| mark.claims(stamp)) {
+            return Ok(());
+        }
+        if self.set_spare_mark(image, rest.clone()).await.is_ok() {
             return Ok(());
         }
         self.change_mark(image, rest).await
@@ -493,17 +498,19 @@ impl Change {
     }
 
     /// Gives up all the images that follow the checkpoint `kept` and were written before `time`,
-    /// also those that [`Self::disown_image`] cannot reach.
+    /// also those that [`Self::disown_image`] cannot reach. The flat file was `dated` so until now.
     pub(super) async fn note_going_back(
         &self,
         kept: &KeptCheckpoint,
         time: i128,
+        dated: Option<i128>,
     ) -> Result<(), SheafError> {
         let Self { folder, checkpoints, .. } = self;
         let work = folder.list(self.work()).await?;
         let others = prepared_tickets(&work).filter(|ticket| *ticket != self.ticket);
         let under_way = Vec::from_iter(others.map(|ticket| ticket.attempt));
-        let record = self.gone_back().await?.and_to(kept.attempt, time).sparing(&under_way);
+        let record = self.gone_back().await?.and_dated(dated.unwrap_or(time));
+        let record = record.and_to(kept.attempt, time).sparing(&under_way);
         let note = async || {
             let noted = folder.files.set_dir_mark(&checkpoints.dir, record.0.clone()).await;
             noted.map_err(folder.cannot("mark", &checkpoints.dir))
@@ -537,7 +544,7 @@ impl Change {
         Ok(())
     }
 
-    async fn gone_back(&self) -> Result<GoneBack, SheafError> {
+    pub(super) async fn gone_back(&self) -> Result<GoneBack, SheafError> {
         let (files, dir) = (&self.folder.files, &self.checkpoints.dir);
         let mark = unless_absent(files.dir_mark(dir).await).map_err(files.error("look at", dir))?;
         Ok(GoneBack(mark.unwrap_or_default()))

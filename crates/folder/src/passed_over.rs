@@ -95,11 +95,7 @@ impl Checkpoints {
 impl Change {
     /// Makes the directory in which its checkpoints will be set aside, before it takes any away.
     pub(super) async fn prepare_to_set_aside(&self) -> Result<(), SheafError> {
-        let (folder, dir) = (&self.folder, self.checkpoints.set_aside_dir());
-        folder.make_own_dir(&dir).await?;
-        // No later change of a flat file's rights reaches the images in there. A colleague may own it.
-        folder.files.close_to_onlookers(&dir).await.ok();
-        Ok(())
+        self.folder.make_own_dir(&self.checkpoints.set_aside_dir()).await
     }
 
     /// Lets this change replace the flat file if that is the image of a checkpoint above `number`, however

@@ -333,6 +333,7 @@ impl Change {
         if let Some(policy) = seen.policy.filter(|it| it.keep > description.policy.keep) {
             self.note_keep(policy.keep).await?;
         }
+        let dated = self.target_stamp().await?.map(|file| file.modified);
         if format == Format::Flat && !self.publish(number, kept.attempt, Commit::Own).await? {
             return Err(self.foreign_target());
         }
@@ -344,7 +345,10 @@ impl Change {
             let images = for_all(newer.clone(), list).await?.concat();
             // Losing the turn stops a removal, but not a mark, and later saves' images must get none.
             let turn_taken = self.folder.stamp(&self.dir()).await?.ok_or_else(turn_lost)?.modified;
-            self.note_going_back(kept, turn_taken).await?;
+            self.note_going_back(kept, turn_taken, dated).await?;
+            if self.fate == Fate::SetAside {
+                self.close_passed_over(&images).await;
+            }
             for_all(images, async |image: String| self.disown_image(&image).await).await?;
         }
         self.remove_in_order(newer.into_iter().rev().collect()).await?;
@@ -432,7 +436,8 @@ impl Change {
         // The file may have been closed to others since that image had its name.
         let restricted = self.folder.files.restrict_like(&image, self.target()).await;
         restricted.map_err(self.folder.cannot("close", &image))?;
-        self.stage_image(&image).await
+        self.folder.make_read_only(&image).await?;
+        self.stage_image_or_copy(kept.number, &image).await
     }
 
     /// Reads all of `kept` against its checksums, since the newer checkpoints may be the only whole ones.

@@ -11,6 +11,7 @@
 //! after it anybody can finish it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
 use futures::future::{OptionFuture, join, try_join, try_join4};
@@ -372,6 +373,9 @@ impl Save {
         });
         folder.in_background(async move {
             OptionFuture::from(late_expiry).await;
+            if format == Format::Flat && change.may_have_open_images.load(Relaxed) {
+                Box::pin(change.close_or_copy_former_images(number)).await;
+            }
             change.end_turn().await?;
             change.end_rivals(rivals).await;
             change.clear_up().await?;

@@ -21,7 +21,7 @@ use sheaf_core::folder::{
 use sheaf_core::last_seen::{LastSeen, Liveness};
 use sheaf_core::{FileName, RunId, SheafError, Status, timeouts};
 
-use super::change::prepared_tickets;
+use super::change::{TRASH, prepared_tickets};
 use super::hints::{Hinted, Search};
 use super::objects::for_all;
 use super::runs::{ALIVE, SUSPECTED, Verdict};
@@ -269,6 +269,18 @@ impl Folder {
             liveliest = liveliest.min(liveness);
         }
         Ok(Some(liveliest))
+    }
+
+    /// Whether an image of `bytes` would not fit, and other jobs have left something of `file` that may be freed.
+    pub async fn is_cramped_by_leftovers(&self, file: &FileName, bytes: u64) -> bool {
+        if self.files.free_bytes().await.is_none_or(|free| free >= bytes) {
+            return false;
+        }
+        let work = Work::of(file).dir;
+        let names = self.list(&work).await.unwrap_or_default();
+        prepared_tickets(&names).next().is_some()
+            || names.iter().any(|name| name.starts_with(TRASH))
+            || self.holder_in(&work).await.is_ok_and(|holder| holder.is_some())
     }
 
     /// Deletes the trash of every file, and the drafts that have ended.

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from trap import OK, Folder, Hung, Job, MiB, Trap, eventually, require, restart, saves, verdict, whole
 
-BEFORE, AFTER = 0o640, 0o600
+BEFORE, AFTER = 0o440, 0o400
 
 os.umask(0o022)
 folder = Folder(SHEAF_FORMAT="flat")

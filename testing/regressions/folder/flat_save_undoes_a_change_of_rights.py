@@ -15,4 +15,4 @@ with Job(folder, 2, **trap.env) as job:
     require(job.finish().status == OK, "the save failed")
 require((folder.dir / "f").read_bytes() == image(MiB, 2), "the file is not checkpoint 2")
 mode = (folder.dir / "f").stat().st_mode & 0o777
-verdict(mode == 0o600, f"the mode is {mode:o}")
+verdict(mode == 0o400, f"the mode is {mode:o}")

@@ -11,7 +11,7 @@ os.umask(0o022)
 load, model = whole(MiB), client("examples/arrays.c")
 STEPS = ["link */image", "rename * -> sea.sheaf/100", "rename */arrays-between -> *", "@(rename|exchange) * -> sea",
          "rename */arrays-after -> *"]
-CHANGES = [(0o644, 0o600), (0o600, 0o644), (0o644, 0o664), (0o644, 0o444)]
+CHANGES = [(0o644, 0o600), (0o600, 0o644), (0o644, 0o660), (0o644, 0o444)]
 
 
 def trouble(case):
@@ -39,7 +39,8 @@ def trouble(case):
             require(job.finish().status == OK, "the save failed")
     require(all(path.read_bytes() != was for path, was in zip(paths, before, strict=True)), f"{step}: a file was not replaced")
     modes = [path.stat().st_mode & 0o777 for path in paths]
-    if modes != [new, new]:
+    # The image takes no right to write, but keeps one that it is given once it has the name.
+    if modes != [new if step == STEPS[-1] else new & ~0o222, new]:
         return f"{old:o} to {new:o} at `{step}` left {modes[0]:o} and {modes[1]:o}"
 
 

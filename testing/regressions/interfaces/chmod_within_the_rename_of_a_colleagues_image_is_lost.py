@@ -34,7 +34,7 @@ def trouble(mode: int) -> str | None:
         require(job.finish().status == OK, "the restart failed")
         job.leave()
     found = path.stat().st_mode & 0o777
-    if found != mode:
+    if found != mode & ~0o222:
         return f"the file had mode {mode:o}, and now has {found:o}"
     [image] = (folder.dir / "sea.sheaf/2").glob("*-0-0")
     if path.read_bytes() != image.read_bytes():
@@ -44,5 +44,5 @@ def trouble(mode: int) -> str | None:
     return None
 
 
-problems = [problem for problem in map(trouble, [0o660, 0o666]) if problem]
+problems = [problem for problem in map(trouble, [0o660, 0o555]) if problem]
 verdict(not problems, "; ".join(problems) or "both changes of mode were kept")

@@ -23,4 +23,4 @@ require(trap.hits() and kept(folder, "sea") == [1, 2], "the job did not die just
 (folder.dir / "sea").chmod(0o660)
 require(restart(folder, whole(MiB), "sea", wrap=lambda rank: colleague).status == OK, "the restart failed")
 mode = (folder.dir / "sea").stat().st_mode & 0o777
-verdict(mode == 0o660, f"the file had mode 660, and now has {mode:o}")
+verdict(mode == 0o440, f"the file had mode 660, and now has {mode:o}")

@@ -26,7 +26,7 @@ def chmod(mode: int) -> Change:
 
 
 def rights(file: Path) -> tuple[str, bool]:
-    return oct(file.stat().st_mode & 0o707), LIST in os.listxattr(file)
+    return oct(file.stat().st_mode & 0o505), LIST in os.listxattr(file)
 
 
 def team_trap(folder: Folder, *rule: object) -> Trap:
@@ -67,7 +67,7 @@ def problem(change: Change, expected: list[int], *fault: object) -> str | None:
 
 CASES = [
     (chmod(0o660), [2]),
-    (chmod(0o666), [2]),
+    (chmod(0o555), [2]),
     (shut_out_the_stranger, [2]),
     # The colleague may no longer read the file, so it is not his to replace.
     (chmod(0o600), [1]),

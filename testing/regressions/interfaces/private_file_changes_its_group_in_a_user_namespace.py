@@ -33,7 +33,8 @@ def may_read(path):
 def looks_different(path):
     """Whether its rights have changed in a way that shows in the namespace, or it has a group that neither it nor its directory had."""
     found = path.stat()
-    return (found.st_uid, found.st_mode & 0o777) != (OWNER, MODE) or found.st_gid not in (PROJECT, TEAM)
+    mode = MODE & ~0o222 if path.name == "sea" else MODE
+    return (found.st_uid, found.st_mode & 0o777) != (OWNER, mode) or found.st_gid not in (PROJECT, TEAM)
 
 
 def opened_by(prefix, is_wrong=may_read):

@@ -18,7 +18,8 @@ require(original.sheaf("run", "-n", 2, "--", model).returncode == 0, "the model 
 
 def owners_run(umask):
     folder = Folder(directory(f"run-{umask:o}", OWNER, 0o755))
-    run(*as_user(OWNER), "cp", "-r", original.dir / "sea.sheaf", folder.dir)
+    run("cp", "-r", original.dir / "sea.sheaf", folder.dir)
+    run("chown", "-R", f"{OWNER}:{OWNER}", folder.dir)
     load = layout([[(0, 8)]], 8)
     os.umask(umask)
     with Job(folder, 1, 1) as job:

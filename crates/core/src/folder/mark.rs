@@ -26,7 +26,7 @@ pub struct Stamp {
     pub accessed: i128,
     /// The user who owns it.
     pub owner: u32,
-    /// Whether it is a directory in which not every writer may replace every name.
+    /// Whether it is a directory in which not every writer may replace every name, or a closed image.
     pub is_sticky: bool,
 }
 
@@ -87,6 +87,8 @@ enum Fact {
     Outlives,
     /// It has been read at this stamp, and was whole. Only expiry goes by this.
     Compared(Stamp),
+    /// No image has this. In [`GoneBack`] it goes with the latest time that the flat file has had.
+    Dated,
 }
 
 impl Fact {
@@ -101,6 +103,7 @@ impl Fact {
             Self::Follows(attempt) => format!("follows {attempt}"),
             Self::Reaches(number) => format!("reaches {number}"),
             Self::Pending => "pending".into(),
+            Self::Dated => "dated".into(),
             Self::Removed => "removed".into(),
             Self::Outlives => "outlives".into(),
             Self::Compared(it) => format!("compared {}", it.version()),
@@ -218,7 +221,7 @@ pub struct GoneBack(pub Vec<u8>);
 impl GoneBack {
     const ENTRY: usize = 8 + size_of::<i128>();
     /// An attribute has little room.
-    const MOST_ENTRIES: usize = 32;
+    const MOST_ENTRIES: usize = 33;
     const MOST_SPARED: usize = 4;
     /// In place of a time, this says that the entry names a save which is [spared](Self::sparing).
     const SPARED: i128 = i128::MIN;
@@ -232,11 +235,26 @@ impl GoneBack {
     /// This record, once the file has gone back to the checkpoint of `attempt` at this `time`.
     #[must_use]
     pub fn and_to(&self, attempt: AttemptId, time: i128) -> Self {
-        let follows = Fact::Follows(attempt).digest();
+        self.with(Fact::Follows(attempt), time)
+    }
+
+    /// This record, once a flat file that was last written at this `time` has gone back.
+    #[must_use]
+    pub fn and_dated(&self, time: i128) -> Self {
+        self.with(Fact::Dated, time)
+    }
+
+    /// The latest time that the flat file had before it went back. No new image may have that second.
+    pub fn latest_date(&self) -> Option<i128> {
+        self.entries().find(|(fact, _)| *fact == Fact::Dated.digest()).map(|(_, time)| time)
+    }
+
+    fn with(&self, fact: Fact, time: i128) -> Self {
+        let fact = fact.digest();
         // A save that was spared the last time may have committed since, and be removed now.
         let earlier = self.entries().filter(|(_, time)| *time != Self::SPARED);
-        let (same, mut entries): (Vec<_>, Vec<_>) = earlier.partition(|it| it.0 == follows);
-        entries.push((follows, same.iter().fold(time, |last, it| last.max(it.1))));
+        let (same, mut entries): (Vec<_>, Vec<_>) = earlier.partition(|it| it.0 == fact);
+        entries.push((fact, same.iter().fold(time, |last, it| last.max(it.1))));
         let latest = entries.iter().skip(entries.len().saturating_sub(Self::MOST_ENTRIES));
         Self(latest.flat_map(|(fact, time)| [&fact[..], &time.to_be_bytes()].concat()).collect())
     }
@@ -257,7 +275,9 @@ impl GoneBack {
         let facts = mark.0.as_chunks().0;
         let times =
             || self.entries().filter(|(fact, _)| facts.contains(fact)).map(|(_, time)| time);
-        times().any(|time| image.modified < time) && times().all(|time| time != Self::SPARED)
+        // After quick saves, an image's time of last write lies ahead of the clock.
+        let written = if image.born == 0 { image.modified } else { image.modified.min(image.born) };
+        times().any(|time| written < time) && times().all(|time| time != Self::SPARED)
     }
 }
 
@@ -344,7 +364,10 @@ mod tests {
         let has_passed = |record: &GoneBack| record.has_passed(IMAGE, &mark());
         let never = GoneBack::default();
         assert!(!has_passed(&never));
-        assert!(!has_passed(&never.and_to(attempt(2), 150)));
+        assert!(!has_passed(&never.and_to(attempt(2), 50)));
+        // Its time of last write may have been set ahead, and counts only for want of one of birth.
+        let between = never.and_to(attempt(2), 150);
+        assert!(has_passed(&between) && !between.has_passed(Stamp { born: 0, ..IMAGE }, &mark()));
         assert!(!has_passed(&never.and_to(attempt(3), 250)));
         let once = never.and_to(attempt(2), 250);
         assert!(has_passed(&once));

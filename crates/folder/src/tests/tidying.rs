@@ -87,6 +87,7 @@ forward! {
     is_same_file(a: &str, b: &str) -> bool;
     stamp(path: &str) -> Stamp;
     set_mark(path: &str, mark: [Vec<u8>]) -> ();
+    date_after(path: &str, earlier: [Vec<i128>]) -> ();
     mark(path: &str) -> Vec<u8>;
     check_replace(path: &str) -> ();
     link(from: &str, to: &str) -> ();
@@ -102,6 +103,8 @@ forward! {
     rename_unreachable(dir: &str) -> ();
     set_dir_mark(dir: &str, mark: [Vec<u8>]) -> ();
     dir_mark(dir: &str) -> Vec<u8>;
+    set_spare_mark(dir: &str, mark: [Vec<u8>]) -> ();
+    spare_mark(dir: &str) -> Vec<u8>;
     sync_way_to(path: &str) -> ();
     find_name(path: &str) -> ();
 }
@@ -111,7 +114,8 @@ forward! {
     create_like(path: &str, model: &str) -> Arc<dyn OpenFile>;
     private_rights(path: &str) -> Option<Vec<u8>>;
     close_dir(dir: &str) -> ();
-    close_to_onlookers(dir: &str) -> ();
+    make_read_only(path: &str) -> ();
+    close_image(path: &str, saver: [Option<u32>]) -> bool;
     write_closed(path: &str, contents: [Vec<u8>]) -> ();
     restrict_like(path: &str, model: &str) -> ();
     take_rights(path: &str, model: &str) -> TakenRights;

@@ -52,6 +52,10 @@ pub trait Data: Send + Sync {
     async fn drop_cached(&self, _path: &str) -> io::Result<()>;
     /// The unit in which a file is spread over servers and locked. Writers should not share one.
     async fn stripe(&self, _path: &str) -> io::Result<u64>;
+    /// How many more bytes the folder's file system has room for, if it says. A quota may allow fewer.
+    async fn free_bytes(&self) -> Option<u64> {
+        None
+    }
     /// Begins to watch who reads the files in `dir`, if this machine can.
     async fn watch_readers(&self, _dir: &str) -> Option<Box<dyn Readers>>;
 }

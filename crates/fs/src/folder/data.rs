@@ -69,6 +69,12 @@ impl Data for OsFolder {
         self.look(path, move |root: &Dir, path: &str| stripe_of(&cache, root, path)).await
     }
 
+    async fn free_bytes(&self) -> Option<u64> {
+        let found = self.look("", |root: &Dir, _: &str| Ok(fs::fstatvfs(root)?)).await.ok()?;
+        // Some file systems report no blocks at all.
+        (found.f_blocks > 0).then(|| found.f_bavail.saturating_mul(found.f_frsize))
+    }
+
     async fn watch_readers(&self, dir: &str) -> Option<Box<dyn Readers>> {
         let host = self.host.clone();
         let watch = move |root: &Dir, dir: &str| OsReaders::watch(host, root, dir);

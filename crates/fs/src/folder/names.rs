@@ -5,9 +5,9 @@ use std::path::PathBuf;
 
 use async_trait::async_trait;
 use rustix::fs::{AtFlags, FileType, StatxFlags};
-use sheaf_core::SheafError;
 use sheaf_core::folder::parse_object;
 use sheaf_core::folder::{FromSight, Stamp};
+use sheaf_core::{SheafError, timeouts};
 
 use super::{OsFolder, check_changeable, exchange, hard_link, rename, unlink, wait_for};
 use crate::names::beneath::{Dir, check_regular, file_type, identity};
@@ -15,7 +15,7 @@ use crate::names::dir_sync::{sync_dir_to_read, sync_dir_with};
 use crate::names::flush::flushing;
 use crate::names::no_journal::sync_removal;
 use crate::names::users_paths::{identity_behind, is_data_file, path_within};
-use crate::names::{marks, replace, way};
+use crate::names::{dates, marks, replace, way};
 use crate::rights::guest;
 use crate::site::check_meanings;
 use crate::{FileKind, Names, parent_dir};
@@ -96,16 +96,37 @@ impl Names for OsFolder {
         self.change(path, move |root: &Dir, path: &str| marks::set(root, path, &mark)).await
     }
 
+    async fn date_after(&self, path: &str, earlier: Vec<i128>) -> io::Result<()> {
+        let date = move |root: &Dir, path: &str| dates::date_after(root, path, &earlier);
+        if self.change(path, date).await? {
+            self.host.sleep(timeouts::FOLDER_TIME_GRAIN).await;
+        }
+        Ok(())
+    }
+
     async fn mark(&self, path: &str) -> io::Result<Vec<u8>> {
         self.look(path, marks::get).await
     }
 
     async fn set_dir_mark(&self, dir: &str, mark: Vec<u8>) -> io::Result<()> {
-        self.change(dir, move |root: &Dir, dir: &str| marks::set_on_dir(root, dir, &mark)).await
+        self.change(dir, move |root: &Dir, dir: &str| {
+            marks::set_on_dir(root, dir, marks::ATTRIBUTE, &mark)
+        })
+        .await
     }
 
     async fn dir_mark(&self, dir: &str) -> io::Result<Vec<u8>> {
         self.look(dir, |root: &Dir, dir: &str| marks::get_from(&root.open_dir(dir)?)).await
+    }
+
+    async fn set_spare_mark(&self, dir: &str, mark: Vec<u8>) -> io::Result<()> {
+        let set = move |root: &Dir, dir: &str| marks::set_on_dir(root, dir, marks::SPARE, &mark);
+        self.change(dir, set).await
+    }
+
+    async fn spare_mark(&self, dir: &str) -> io::Result<Vec<u8>> {
+        let get = |root: &Dir, dir: &str| marks::get_named(&root.open_dir(dir)?, marks::SPARE);
+        self.look(dir, get).await
     }
 
     async fn check_replace(&self, path: &str) -> io::Result<()> {

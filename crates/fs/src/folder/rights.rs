@@ -5,12 +5,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use rustix::fs::OFlags;
 
 use super::{OsFolder, fill_new, wait_for};
 use crate::data::layout::create_image;
 use crate::names::beneath::Dir;
 use crate::rights::heir::{Heir, compare_rights};
-use crate::rights::{privacy, private_file};
+use crate::rights::{images, privacy, private_file};
 use crate::{MissedRights, OpenFile, OpenMode, Rights, TakenRights, parent_dir};
 
 impl OsFolder {
@@ -45,8 +46,15 @@ impl Rights for OsFolder {
         self.change(dir, privacy::close_dir).await
     }
 
-    async fn close_to_onlookers(&self, dir: &str) -> io::Result<()> {
-        self.change(dir, privacy::close_to_onlookers).await
+    async fn make_read_only(&self, path: &str) -> io::Result<()> {
+        let protect = |root: &Dir, path: &str| {
+            images::make_read_only(&root.open_file(path, OFlags::RDONLY)?.0)
+        };
+        self.change(path, protect).await
+    }
+
+    async fn close_image(&self, path: &str, saver: Option<u32>) -> io::Result<bool> {
+        self.change(path, move |root: &Dir, path: &str| images::close(root, path, saver)).await
     }
 
     async fn restrict_like(&self, path: &str, model: &str) -> io::Result<()> {

@@ -16,7 +16,9 @@ use sheaf_net::os::is_unmapped;
 use super::beneath::{Dir, file_type};
 use crate::rights::unmapped::is_own;
 
-const ATTRIBUTE: &str = "user.sheaf";
+pub const ATTRIBUTE: &str = "user.sheaf";
+/// On a directory, a copy of the mark of the image in it.
+pub const SPARE: &str = "user.sheaf.image";
 /// A longer value is not one of Sheaf's.
 const LONGEST: usize = 1024;
 
@@ -77,7 +79,7 @@ pub fn set(root: &Dir, path: &str, mark: &[u8]) -> io::Result<()> {
     let (file, found) = root.open_file(path, OFlags::RDONLY)?;
     let mode = Mode::from_raw_mode(found.mode());
     let mut attached = attach(&file, mark);
-    // An image is read-only if its user has made the flat file so. Not even its owner can mark it then.
+    // Not even its owner can mark a read-only file.
     let is_read_only = attached == Err(Errno::ACCESS) && !mode.contains(Mode::WUSR);
     if is_read_only && fs::fchmod(&file, mode | Mode::WUSR).is_ok() {
         attached = attach(&file, mark);
@@ -87,8 +89,8 @@ pub fn set(root: &Dir, path: &str, mark: &[u8]) -> io::Result<()> {
 }
 
 /// Unlike [`set`], this reports a lack of room.
-pub fn set_on_dir(root: &Dir, dir: &str, mark: &[u8]) -> io::Result<()> {
-    match fs::fsetxattr(root.open_dir(dir)?, ATTRIBUTE, mark, XattrFlags::empty()) {
+pub fn set_on_dir(root: &Dir, dir: &str, attribute: &str, mark: &[u8]) -> io::Result<()> {
+    match fs::fsetxattr(root.open_dir(dir)?, attribute, mark, XattrFlags::empty()) {
         Err(errno @ (Errno::NOSPC | Errno::DQUOT)) => Err(errno.into()),
         set => unless_refused(set),
     }
@@ -106,8 +108,12 @@ pub fn get(root: &Dir, path: &str) -> io::Result<Vec<u8>> {
 }
 
 pub fn get_from(file: &File) -> io::Result<Vec<u8>> {
+    get_named(file, ATTRIBUTE)
+}
+
+pub fn get_named(file: &File, attribute: &str) -> io::Result<Vec<u8>> {
     let mut mark = [0; LONGEST];
-    match fs::fgetxattr(file, ATTRIBUTE, &mut mark[..]) {
+    match fs::fgetxattr(file, attribute, &mut mark[..]) {
         Err(errno) if errno == Errno::NODATA || REFUSALS.contains(&errno) => Ok(Vec::new()),
         length => Ok(mark[..length?].to_vec()),
     }

@@ -2,6 +2,7 @@
 
 pub mod beneath;
 pub mod client_cache;
+pub mod dates;
 pub mod dir_sync;
 pub mod flush;
 pub mod from_folder;
@@ -67,12 +68,18 @@ pub trait Names: Send + Sync {
     /// Attaches a few bytes to a file, apart from its contents. Not every file system can, and then
     /// this does nothing.
     async fn set_mark(&self, path: &str, mark: Vec<u8>) -> io::Result<()>;
+    /// Has the file at `path` count as written in a later second than each of the `earlier` times.
+    async fn date_after(&self, path: &str, earlier: Vec<i128>) -> io::Result<()>;
     /// What [`Self::set_mark`] has attached to a file, or else no bytes.
     async fn mark(&self, path: &str) -> io::Result<Vec<u8>>;
     /// As [`Self::set_mark`], for a directory. It fails if there is no room.
     async fn set_dir_mark(&self, _dir: &str, _mark: Vec<u8>) -> io::Result<()>;
     /// As [`Self::mark`], for a directory.
     async fn dir_mark(&self, _dir: &str) -> io::Result<Vec<u8>>;
+    /// As [`Self::set_dir_mark`], for a second mark, which is a copy of that of the image in `dir`.
+    async fn set_spare_mark(&self, dir: &str, mark: Vec<u8>) -> io::Result<()>;
+    /// What [`Self::set_spare_mark`] has attached, or else no bytes.
+    async fn spare_mark(&self, dir: &str) -> io::Result<Vec<u8>>;
     /// Fails as a rename of one of Sheaf's own files onto `path` would, or the sync of its
     /// directory. It changes nothing.
     async fn check_replace(&self, path: &str) -> io::Result<()>;

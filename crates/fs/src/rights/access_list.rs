@@ -11,6 +11,8 @@ const OWN_GROUP: (u16, u32) = (0x04, u32::MAX);
 const GROUP: u16 = 0x08;
 const MASK: (u16, u32) = (0x10, u32::MAX);
 const OTHERS: (u16, u32) = (0x20, u32::MAX);
+pub const READ: u16 = 4;
+const WRITE: u16 = 2;
 
 /// The rights for each tag and id, in the order that Linux demands.
 fn entries(list: &[u8]) -> BTreeMap<(u16, u32), u16> {
@@ -69,6 +71,11 @@ pub fn naming(list: &[u8], owner: Option<u32>, group: Option<u32>) -> (Vec<u8>, 
     (encode(entries), mask)
 }
 
+/// A list that lets only the file's owner and one more `user` read it.
+pub fn of_two_readers(user: u32) -> Vec<u8> {
+    encode([(OWNER, READ), ((USER, user), READ), (OWN_GROUP, 0), (MASK, READ), (OTHERS, 0)].into())
+}
+
 fn encode(entries: BTreeMap<(u16, u32), u16>) -> Vec<u8> {
     let mut named = Vec::from(2u32.to_le_bytes());
     for ((tag, id), rights) in entries {
@@ -118,6 +125,18 @@ impl Access {
     /// These rights, as if the `users` were not named.
     pub fn without(mut self, users: &[u32]) -> Self {
         self.users.retain(|user, _| !users.contains(user));
+        self
+    }
+
+    /// Whether nobody may write.
+    pub fn is_read_only(&self) -> bool {
+        self.users.values().fold(self.of_somebody(), |all, rights| all | rights) & WRITE == 0
+    }
+
+    /// These rights, as if nobody could write.
+    pub fn read_only(mut self) -> Self {
+        let all = self.users.values_mut().chain(self.groups.values_mut()).chain([&mut self.others]);
+        all.for_each(|rights| *rights &= !WRITE);
         self
     }
 

@@ -2,6 +2,7 @@
 //!
 //! No call does that together with the rename. So it is done just before, and again afterwards if the
 //! old file has been changed in between. A later change reaches the new file by its name.
+//! A file that is read-only, as an [image](super::images) is, never inherits the right to write.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -11,6 +12,7 @@ use nix::unistd::geteuid;
 use rustix::fs::{AtFlags, OFlags, StatxFlags, statx};
 
 use super::TakenRights;
+use super::images::{is_closed, make_read_only};
 use super::privacy::{
     access_to, is_no_model, is_refusal, pass_on_rights, restrict_like, rights_of,
 };
@@ -49,6 +51,24 @@ fn unless_refused(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if is_refusal(&error) { Ok(()) } else { Err(error) })
 }
 
+/// Makes a `change` to the rights of `file`, after which it is still read-only if it was before.
+fn keeping_read_only(file: &File, change: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let was_read_only = file.metadata()?.permissions().readonly();
+    let changed = change();
+    if was_read_only {
+        make_read_only(file)?;
+    }
+    changed
+}
+
+fn bequeath(old: &File, new: &File) -> io::Result<()> {
+    // Another process has just put the new file in its place, and has closed it for that reason.
+    if is_closed(old)? {
+        return Ok(());
+    }
+    keeping_read_only(new, || pass_on_rights(old, new))
+}
+
 /// Whether the file at `path`, which has taken what it can of the rights of `model`, needs a copy for the rest.
 pub fn compare_rights(root: &Dir, path: &str, model: &str) -> io::Result<TakenRights> {
     let (new_owner, new) = access_to(root, path)?;
@@ -60,6 +80,7 @@ pub fn compare_rights(root: &Dir, path: &str, model: &str) -> io::Result<TakenRi
         Err(error) if is_no_model(&error) => return Ok(TakenRights::Given(None)),
         found => found?,
     };
+    let old = if new.is_read_only() { old.read_only() } else { old };
     // Any save changes the owner, and an owner can give himself any right.
     let [old, new] = [old, new].map(|access| access.without(&[old_owner, new_owner]));
     let is_wider = new.exceeds(&old);
@@ -83,13 +104,14 @@ impl Heir {
             Ok((file, _)) => Held::new(file)?,
             Err(error) if is_no_model(&error) => return Ok(None),
             Err(error) if error.kind() == ErrorKind::PermissionDenied => {
-                return restrict_like(root, path, model).map(|()| None);
+                let (new, _) = root.open_file(path, OFlags::RDONLY)?;
+                return keeping_read_only(&new, || restrict_like(root, path, model)).map(|()| None);
             }
             Err(error) => return Err(error),
         };
         let mut new = Held::new(root.open_file(path, OFlags::RDONLY)?.0)?;
         if new.rights != old.rights {
-            unless_refused(pass_on_rights(&old.file, &new.file))?;
+            unless_refused(bequeath(&old.file, &new.file))?;
             new = Held::new(new.file)?;
         }
         Ok(Some(Self { new, old }))
@@ -118,10 +140,10 @@ impl Heir {
     /// For when the new file has the name. Gives false if it is a colleague's, and has missed a change.
     pub fn catch_up(&self) -> io::Result<bool> {
         // If both have been changed, the change to the new one is the later.
-        if !self.old.has_changed()? || self.new.has_changed()? {
+        if !self.old.has_changed()? || is_closed(&self.old.file)? || self.new.has_changed()? {
             return Ok(true);
         }
-        let passed_on = pass_on_rights(&self.old.file, &self.new.file);
+        let passed_on = bequeath(&self.old.file, &self.new.file);
         if self.new.file.metadata()?.uid() == geteuid().as_raw() {
             return passed_on.map(|()| true);
         }
@@ -135,6 +157,6 @@ impl Heir {
         if self.new.has_changed()? {
             return Ok(());
         }
-        pass_on_rights(&self.old.file, &root.open_file(path, OFlags::RDONLY)?.0)
+        bequeath(&self.old.file, &root.open_file(path, OFlags::RDONLY)?.0)
     }
 }

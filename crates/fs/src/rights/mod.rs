@@ -3,6 +3,7 @@
 pub mod access_list;
 pub mod guest;
 pub mod heir;
+pub mod images;
 pub mod privacy;
 pub mod private_dir;
 pub mod private_file;
@@ -42,11 +43,14 @@ pub trait Rights: Send + Sync {
     async fn private_rights(&self, _path: &str) -> io::Result<Option<Vec<u8>>>;
     /// Closes the directory `dir` to all but its owner, if the file system can.
     async fn close_dir(&self, _dir: &str) -> io::Result<()>;
-    /// Closes the directory `dir` to those who may not write it, if the file system can.
-    async fn close_to_onlookers(&self, _dir: &str) -> io::Result<()>;
+    /// Takes the right to write the file at `path` from everybody, if this user can.
+    async fn make_read_only(&self, _path: &str) -> io::Result<()>;
+    /// Leaves the image at `path` to be read by its owner alone, and by its `saver` if that is another
+    /// user. Its stamp is then sticky. Gives false if it is a colleague's, and stays open.
+    async fn close_image(&self, _path: &str, _saver: Option<u32>) -> io::Result<bool>;
     /// As [`write_new`](crate::Data::write_new), for a file that is closed to other users, if the file system can.
     async fn write_closed(&self, path: &str, contents: Vec<u8>) -> io::Result<()>;
-    /// Makes the file or the directory at `path` as private as the file `model`, whose bytes it is to hold.
+    /// Makes the file at `path` as private as the file `model`, whose bytes it is to hold.
     async fn restrict_like(&self, _path: &str, _model: &str) -> io::Result<()>;
     /// Gives the file at `path` the rights of `model`, which it is about to replace, as far as this user
     /// can. The [`LateRights`] are for after the replacement, and pass on a change that came before that.

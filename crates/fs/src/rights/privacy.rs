@@ -13,21 +13,19 @@ use rustix::fs::{
 use rustix::io::Errno;
 use sheaf_net::os::is_unmapped;
 
-use super::access_list::{Access, differ_only_in_mode, names_unmapped, naming, withholds};
+use super::access_list::{Access, READ, differ_only_in_mode, names_unmapped, naming, withholds};
 use super::unmapped::has_usual_group;
 use crate::attribute;
 use crate::if_present;
 use crate::names::beneath::{Dir, FILE_MODE};
 
-const ACCESS_LIST: &CStr = c"system.posix_acl_access";
+pub const ACCESS_LIST: &CStr = c"system.posix_acl_access";
 const OWNER: u32 = 0o700;
 const GROUP: u32 = 0o070;
 const OTHERS: u32 = 0o007;
 const SET_GROUP: u32 = 0o2000;
 const READ_AND_WRITE: u32 = 0o600;
-const READ: u16 = 4;
 const ALL_MAY_READ: u32 = 0o044;
-const ALL_MAY_WRITE: u32 = 0o022;
 
 /// Gives `to` the group, access control list and mode of `from`, and the owner if this is root.
 /// Where that cannot be done in full, `to` lets in fewer people, and never others.
@@ -37,8 +35,9 @@ pub fn pass_on_rights(from: &File, to: &File) -> io::Result<()> {
     pass_on_owner(from, to)
 }
 
-fn has_group_of(file: &Metadata, model: &Metadata) -> bool {
-    file.gid() == model.gid() && (!is_unmapped(model.gid()) || has_usual_group(model.mode()))
+fn has_group_of(file: &File, model: &Metadata) -> io::Result<bool> {
+    let has_number = file.metadata()?.gid() == model.gid();
+    Ok(has_number && (!is_unmapped(model.gid()) || has_usual_group(model.mode(), file)))
 }
 
 /// As [`pass_on_group`], for a file that was made beside `from`, and so under the same default list.
@@ -46,7 +45,7 @@ fn pass_on_to_neighbour(from: &File, to: &File) -> io::Result<u32> {
     // A list that names users whom a container hides cannot be set, but `to` may have inherited it.
     if let Some(list) = list_of(from)?.filter(|list| names_unmapped(list))
         && list_of(to)?.is_some_and(|inherited| differ_only_in_mode(&list, &inherited))
-        && has_group_of(&to.metadata()?, &from.metadata()?)
+        && has_group_of(to, &from.metadata()?)?
     {
         return Ok(from.metadata()?.mode() & (OWNER | GROUP | OTHERS));
     }
@@ -58,7 +57,7 @@ fn pass_on_group(from: &File, to: &File) -> io::Result<u32> {
     let wanted = from.metadata()?;
     let mode = wanted.mode() & (OWNER | GROUP | OTHERS);
     let may_name_group = !is_unmapped(wanted.gid());
-    let has_group = has_group_of(&to.metadata()?, &wanted)
+    let has_group = has_group_of(to, &wanted)?
         || may_name_group && fchown(to, None, Some(wanted.gid())).is_ok();
     // A colleague must not lock out the owner, whose user and group he cannot give to a file.
     let has_owner = geteuid().is_root() || to.metadata()?.uid() == wanted.uid();
@@ -240,28 +239,11 @@ pub fn create_like(root: &Dir, path: &str, model: &str) -> io::Result<File> {
     Ok(file)
 }
 
-/// Closes `dir` to all but its owner, and its group if those are plainly among the `readers`.
-fn restrict_dir(dir: &File, readers: &Readers) -> io::Result<()> {
-    let found = dir.metadata()?;
-    let mut allowed = OWNER | SET_GROUP;
-    if let Readers::Like(model) = readers {
-        let wanted = model.metadata()?;
-        let has_list = list_of(model)?.is_some() || list_of(dir)?.is_some();
-        if !has_list && has_group_of(&found, &wanted) && wanted.mode() & GROUP & ALL_MAY_READ != 0 {
-            allowed |= GROUP;
-        }
-    }
-    set_mode(dir, found.mode() & allowed)
-}
-
-/// Makes the file or the directory at `path` as private as the file `model`.
+/// Makes the file at `path` as private as the file `model`.
 pub fn restrict_like(root: &Dir, path: &str, model: &str) -> io::Result<()> {
     let readers = readers_of(root, model)?;
     if matches!(readers, Readers::All) {
         return Ok(());
-    }
-    if let Ok(dir) = root.open_dir(path) {
-        return restrict_dir(&dir, &readers);
     }
     let (file, _) = root.open_file(path, OFlags::RDONLY)?;
     let restricted = match readers {
@@ -283,19 +265,9 @@ pub fn is_no_model(error: &io::Error) -> bool {
 
 /// Closes the directory `dir` to all but its owner. That also stops one who has opened it already.
 pub fn close_dir(root: &Dir, dir: &str) -> io::Result<()> {
-    match restrict_dir(&root.open_dir(dir)?, &Readers::Unknown) {
-        // Some file systems have one mode for all directories, so no other is closed either.
-        Err(error) if is_refusal(&error) => Ok(()),
-        closed => closed,
-    }
-}
-
-/// Closes the directory `dir` to its group, and to others, unless they may write it.
-pub fn close_to_onlookers(root: &Dir, dir: &str) -> io::Result<()> {
     let dir = root.open_dir(dir)?;
-    let mode = dir.metadata()?.mode() & !libc::S_IFMT;
-    let onlookers = [GROUP, OTHERS].into_iter().filter(|class| mode & class & ALL_MAY_WRITE == 0);
-    match set_mode(&dir, onlookers.fold(mode, |mode, class| mode & !class)) {
+    match set_mode(&dir, dir.metadata()?.mode() & (OWNER | SET_GROUP)) {
+        // Some file systems have one mode for all directories, so no other is closed either.
         Err(error) if is_refusal(&error) => Ok(()),
         closed => closed,
     }

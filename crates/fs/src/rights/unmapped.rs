@@ -1,8 +1,9 @@
 //! Whose a file is, where a user namespace shows many users and groups as one: see [`is_unmapped`].
 
-use std::fs::read_to_string;
+use std::fs::{File, read_link, read_to_string};
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use nix::unistd::geteuid;
@@ -45,9 +46,18 @@ fn opens_as_owner(dir: impl AsFd, name: &Path) -> io::Result<bool> {
 ///
 /// No call tells two unmapped groups apart, and a wrong "no" locks a team out of a file that it shares.
 /// So it is "yes" if the group may write the file, or if its rights are just the umask's doing.
-pub fn has_usual_group(mode: u32) -> bool {
+/// A read-only file counts as writable for those of its readers who may write beside the `new` one.
+pub fn has_usual_group(mode: u32, new: &File) -> bool {
     const GROUP_MAY_WRITE: u32 = 0o020;
+    const ANY_MAY_WRITE: u32 = 0o222;
+    let writers = || mode_of_directory(new).unwrap_or(0) & ANY_MAY_WRITE & mode >> 1;
+    let mode = if mode & ANY_MAY_WRITE == 0 { mode | writers() } else { mode };
     mode & GROUP_MAY_WRITE != 0 || follows_umask(mode)
+}
+
+fn mode_of_directory(file: &File) -> Option<u32> {
+    let path = read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok()?;
+    Some(path.parent()?.metadata().ok()?.mode())
 }
 
 /// Whether a file of this `mode` gives its group and others just what this process's new files do.

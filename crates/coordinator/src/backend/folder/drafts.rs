@@ -15,7 +15,7 @@ use sheaf_core::retry::may_pass;
 use sheaf_core::{AttemptId, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
 use sheaf_folder::{DraftUse, Folder, StoredDraft, Voucher, warn_of_unnoted_rot};
 use sheaf_fs::within_from;
-use sheaf_net::Backoff;
+use sheaf_net::{Backoff, InjectedBug};
 
 use super::{InFolder, retrying};
 use crate::Context;
@@ -218,8 +218,10 @@ impl InFolder {
         mut record: File,
     ) -> Result<Try, SheafError> {
         owner.retrying(|| draft.close_if_apart()).await?;
-        if owner.format() == Format::Flat {
-            owner.retrying(|| draft.close_like_flat(start.real)).await?;
+        // No `chmod` of a flat file can reach its draft.
+        let is_flat = owner.format() == Format::Flat;
+        if is_flat && !owner.context.host.has_bug(InjectedBug::OpenFlatDraft) {
+            owner.retrying(|| draft.close()).await?;
         }
         let first = &mut record.checkpoints[0];
         if first.is_unknown() {

@@ -19,7 +19,7 @@ use super::read_back::as_spoilt_write;
 use super::revising::revised_by_another;
 use super::{InFolder, OpenSave};
 use crate::attempt::Attempt;
-use crate::backend::SaveIntent;
+use crate::backend::{Backend, SaveIntent};
 
 pub(super) fn objects_of(manifest: &Manifest) -> BTreeSet<ObjectId> {
     manifest.parts().iter().map(|part| part.object).collect()
@@ -99,6 +99,9 @@ impl InFolder {
             return Err(opened.err().filter(is_there).unwrap_or_else(changed));
         }
         let is_flat = attempt.format() == Format::Flat;
+        if is_flat {
+            Box::pin(self.make_room_for_image(attempt, &intent, base.as_ref())).await;
+        }
         let options = attempt.context.cluster.folder.unwrap_or_default();
         let begin = async || {
             let save =
@@ -120,6 +123,24 @@ impl InFolder {
             false => within_from(&source).map(|_| attempt.context.cluster.stripe),
         };
         Ok(())
+    }
+
+    /// Frees what a dead job has left before a job's first image is written, if that may need the room.
+    /// After a write that has found none, one process would have to copy the whole image.
+    async fn make_room_for_image(
+        &self,
+        attempt: &Attempt<'_>,
+        intent: &SaveIntent<'_>,
+        base: Option<&Found>,
+    ) {
+        let Some(Found { description: Ok(base), .. }) = base else { return };
+        // The file may be mostly holes, so the last save says more than the size.
+        let bytes = base.checkpoint.declared.min(intent.size);
+        let is_first = base.checkpoint.attempt.run != attempt.id.run;
+        if is_first && self.folder.is_cramped_by_leftovers(intent.file, bytes).await {
+            // If this fails, a write that finds no room leads to another try.
+            self.make_room(attempt.context, attempt.id, &BTreeSet::new(), true).await.ok();
+        }
     }
 
     /// A save that a rival has aborted meets all sorts of errors. This gives their cause instead.

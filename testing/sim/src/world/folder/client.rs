@@ -595,6 +595,11 @@ impl Names for Client {
         self.call(true, set).await
     }
 
+    /// The clock here counts changes, so no two files have one time.
+    async fn date_after(&self, _: &str, _: Vec<i128>) -> io::Result<()> {
+        Ok(())
+    }
+
     async fn mark(&self, path: &str) -> io::Result<Vec<u8>> {
         let path = path.to_owned();
         let get = move |client: &Self| {
@@ -758,6 +763,25 @@ impl Names for Client {
         let get = move |client: &Self| {
             let inode = client.look_up(&dir)?;
             Ok(client.world.folder.tree.lock().nodes[inode].mark.clone())
+        };
+        self.call(false, get).await
+    }
+
+    async fn set_spare_mark(&self, dir: &str, mark: Vec<u8>) -> io::Result<()> {
+        let dir = dir.to_owned();
+        let set = move |client: &Self| {
+            let inode = client.look_up(&dir)?;
+            client.world.folder.tree.lock().nodes[inode].spare_mark.clone_from(&mark);
+            Ok(())
+        };
+        self.call(true, set).await
+    }
+
+    async fn spare_mark(&self, dir: &str) -> io::Result<Vec<u8>> {
+        let dir = dir.to_owned();
+        let get = move |client: &Self| {
+            let inode = client.look_up(&dir)?;
+            Ok(client.world.folder.tree.lock().nodes[inode].spare_mark.clone())
         };
         self.call(false, get).await
     }

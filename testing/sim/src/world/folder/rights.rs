@@ -61,13 +61,18 @@ impl Rights for Client {
         self.create_with(path, Node { is_private, ..Node::default() }, contents, true).await
     }
 
-    /// Here a directory is open to all or to its owner, so nobody may read it without writing it.
-    async fn close_to_onlookers(&self, _: &str) -> io::Result<()> {
+    /// Here anybody who may read a file may edit it, as root may.
+    async fn make_read_only(&self, _: &str) -> io::Result<()> {
         Ok(())
     }
 
+    /// Here nothing tells a closed image from a private file, so its heir would be private too.
+    async fn close_image(&self, _: &str, _: Option<u32>) -> io::Result<bool> {
+        Ok(true)
+    }
+
     async fn restrict_like(&self, path: &str, model: &str) -> io::Result<()> {
-        let like = self.node_like(vec![model.to_owned()], InjectedBug::OpenFlatDraft).await?;
+        let like = self.node_like(vec![model.to_owned()], InjectedBug::OpenImage).await?;
         self.restrict(path, like).await
     }
 

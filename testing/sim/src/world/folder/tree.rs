@@ -136,6 +136,8 @@ pub struct Node {
     /// Whether a person has edited it, or changed its time during a save.
     pub is_touched: bool,
     pub mark: Vec<u8>,
+    /// Of a directory, a copy of its image's mark.
+    pub spare_mark: Vec<u8>,
     /// Whether a byte of it has been damaged.
     pub is_rotted: bool,
     /// The files that a purge has taken from this directory or from below it, each with the time.
