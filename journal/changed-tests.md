@@ -30,7 +30,8 @@ Their author made these changes, and nobody else has read them yet.
 
 | test | what changed | verdict |
 | --- | --- | --- |
-| `Updates` and its two subclasses in `test_path_crashes.py`, `next_job` in `test_paths.py`, `write` in `test_folder.py`, `close_of_an_unfinished_save_destroys_the_last_one`, `rival_undoes_a_close_in_place`, `static_pnetcdf_abort_commits_without_a_pending_write`, `only_hdf5s_bookkeeping_is_excused_at_its_close` | their jobs write a part of a file, and then die, fail, or run beside another. They now set `SHEAF_UPDATES` | the same assertions. `ProvisionalCloses` kills such a close at each step without the setting |
+| `Updates` and its two subclasses in `test_path_crashes.py`, `next_job` in `test_paths.py`, `write` in `test_folder.py`, `close_of_an_unfinished_save_destroys_the_last_one`, `rival_undoes_a_close_in_place`, `pnetcdf_close_beside_a_newer_open_commits_nothing`, `pnetcdf_close_of_one_rank_commits_nothing`, `pnetcdf_close_forgets_its_second_handles_writes`, `half_of_a_failed_close_is_committed_later`, `static_pnetcdf_abort_commits_without_a_pending_write`, `only_hdf5s_bookkeeping_is_excused_at_its_close` | their jobs write a part of a file, and then die, fail, or run beside another. They now set `SHEAF_UPDATES` | the same assertions. `ProvisionalCloses` kills such a close at each step without the setting |
+| `test_the_closes_of_separate_opens_count_once_for_keep` | its closes at one moment set `SHEAF_UPDATES`. Without that, a late one may commit the same bytes again | the same assertions, for fewer programs |
 | the recorded check | its MPI jobs set `SHEAF_UPDATES=*`, since its judge takes each close for a save | the same assertions. It does not exercise provisional closes |
 | `left_by` in `hdf5_endings.py`, `close_of_a_second_hdf5_id_commits_half_a_save`, `librarys_own_sync_commits_half_a_save`, `only_hdf5s_bookkeeping_is_excused_at_its_close`, `small_integers_pass_for_hdf5s_bookkeeping`, `save_that_stops_before_its_first_value_is_committed` | a restart that is refused for an unfinished file removes that, and must then read the older save | as the rule demands. `job_that_ends_well_loses_its_hdf5_save` demands the refusal |
 | `test_a_close_fails_if_the_checkpoint_that_had_its_writes_is_removed` | its job is killed after a delete, so the checkpoint must now be there | reversed, as the rule demands |
@@ -645,6 +646,11 @@ These have had no second reader yet.
 | `test_named_files.py`, `patterns_as_typed_protect_nothing` | a stored file's path has a signpost, where it had to be free. The second names `segments` |
 | `neighbour_in_a_list_parts_a_name_with_a_space` | it tells a stored file by its `FILE.sheaf`, since that is now at its path too |
 | `lists_with_spaces_or_semicolons` | it names `segments`, and asks whether the bytes are at the path |
+| `flat_edit_in_place_destroys_the_checkpoint` | it edits as the owner and not as root, at three moments, and the edit must be refused. It includes `flat_edit_that_sets_the_time_back_is_replaced`, which is deleted. **Looser** for root and after `chmod u+w` |
+| `flat_saves_within_a_second_look_alike` | a fault dates all writes alike, so it always shows on the old build. It also deletes the file, and goes back |
+| the scripts of a flat file's mode: `death_within_a_flat_rename_…`, `flat_commit_undoes_…`, `flat_save_undoes_…`, `passing_error_closes_…`, `chmod_within_the_rename_…`, `colleague_who_finishes_…`, `colleagues_copy_…`, `shared_file_changes_its_group_…` | they expect the same mode without the right to write. Where a case only added that right, it changes another |
+| `going_back_passes_only_the_later_images_…` in `mark.rs` | an image counts from its birth, so more of them are refused as the user's |
+| `roots_restart_closes_the_list_of_arrays` | root makes the owner's copy, since root's older image is closed |
 | `static_pnetcdf_cannot_restart` | it names `segments`, and has a case in `flat` too |
 
 ## With late aborts, error handlers and static Fortran variables

@@ -7,6 +7,7 @@ import pickle
 import sys
 import tracemalloc
 import weakref
+from pathlib import Path
 from unittest import mock
 
 import h5py
@@ -35,6 +36,22 @@ class Python(ClusterTest):
             sheaf.load("pond")["height"], 2.0 * np.indices((60, 100))[0], strict=True
         )
 
+    def test_a_job_looks_after_its_own_restart(self):
+        layout = {"t": np.zeros(6)[::2]}
+        self.assertEqual((self.job.resume("f", layout), self.job.checkpoints("f")), (0, []))
+        for step in range(1, 5):
+            self.job.save("f", step, {"t": np.full(3, float(step))})
+            if step == 1:
+                self.job.pin("f", 1)
+        self.assertEqual(self.job.checkpoints("f"), [1, 3, 4])
+        self.assertEqual((self.job.resume("f", layout), layout["t"][0]), (4, 4.0))
+        with self.assertRaisesRegex(sheaf.Invalid, "rank 0"):
+            self.job.resume("f", {"t": "no array"})
+        self.job.go_back("f", 1)
+        self.job.unpin("f", 1)
+        cell = np.zeros(1)
+        self.assertEqual((self.job.resume_pieces("f", [(8, 8)], cell), cell[0]), (1, 1.0))
+
     def test_should_stop_gives_the_flag_and_refuses_one_that_is_neither_true_nor_false(self):
         self.assertEqual([self.job.should_stop(), self.job.should_stop(np.True_)], [False, True])
         with self.assertRaisesRegex(sheaf.Invalid, "rank 0: The truth value"):
@@ -42,7 +59,9 @@ class Python(ClusterTest):
         self.assertFalse(self.job.should_stop())
 
     def test_the_package_has_the_version_of_the_command(self):
-        self.assertEqual(self.succeeds("sheaf --version"), f"sheaf {sheaf.__version__}\n")
+        # They may have been compiled at different commits of the same sources.
+        digest = sheaf.__version__[-8:]
+        self.assertRegex(self.succeeds("sheaf --version"), rf"^sheaf .*[+.]{digest}\n$")
 
     def test_arrays_come_back_as_they_were(self):
         arrays = {type: np.arange(24).astype(type).reshape(2, 3, 4) for type in TYPES}
@@ -125,6 +144,12 @@ class Python(ClusterTest):
         east = sheaf.Block(room[:, 2:], (2, 6), (0, 3), halo=[(0, 0), (1, 0)])
         self.job.load_into("f", {"a": [west, east]})
         assert_equal(room, whole)
+
+    def test_a_path_serves_as_a_name(self):
+        name, cells = Path("run") / "f", np.zeros(2)
+        sheaf.save(name, 1, {"a": np.ones(2)})
+        self.assertEqual((self.job.resume(name, {"a": cells}), self.job.checkpoints("run/f")), (1, [1]))
+        assert_equal([cells, sheaf.load(name)["a"]], np.ones((2, 2)))
 
     def test_a_mistake_in_a_map_is_named(self):
         for words, ids, more in [

@@ -36,6 +36,7 @@ use sheaf_net::{Backoff, InjectedBug, Step};
 use super::afresh::{TRIES_AGAINST_TIDYING, unless_absent};
 use super::displace::is_displaced;
 use super::flat::{Commit, Staged, sort_for_deletion};
+use super::passed_over::Fate;
 use super::runs::{Proposal, Verdict};
 use super::work::Work;
 use super::{Checkpoints, Folder};
@@ -65,10 +66,14 @@ pub struct Change {
     has_made_home: bool,
     /// How long it waits for one holder of the turn.
     pub(super) patience: Duration,
+    /// What becomes of the checkpoints that it takes away.
+    pub(super) fate: Fate,
     /// What it has staged for a flat file, if this process has begun it.
     pub(super) staged: Arc<OnceLock<Staged>>,
     /// Whether this process has given the flat file's name to its image.
     pub(super) has_placed_image: Arc<AtomicBool>,
+    /// Whether it has left an image open that has lost that name.
+    pub(super) may_have_open_images: Arc<AtomicBool>,
     /// The flat file as it was when this change last found that it may replace it.
     pub(super) vetted: Arc<Mutex<Option<Stamp>>>,
     /// The images that this change has read, and found to have all the bytes of their checkpoints.
@@ -95,8 +100,10 @@ impl Folder {
             work: work_dir(file),
             has_made_home: false,
             patience: timeouts::FOLDER_TURN,
+            fate: Fate::Deleted,
             staged: Arc::default(),
             has_placed_image: Arc::default(),
+            may_have_open_images: Arc::default(),
             vetted: Arc::default(),
             compared: Arc::default(),
         })
@@ -192,7 +199,9 @@ impl Folder {
                 self.sync_unless_removed(&checkpoints.dir).await?;
             }
             for name in removed {
-                self.rename_once(&format!("{dir}/{name}"), &self.new_trash(work)).await?;
+                let path = format!("{dir}/{name}");
+                checkpoints.finish_setting_aside(&path, &name[REMOVED.len()..]).await?;
+                self.rename_once(&path, &self.new_trash(work)).await?;
             }
             sort_for_deletion(&mut staged);
             for name in staged {
@@ -587,7 +596,7 @@ impl Change {
 
     /// Takes a checkpoint's directory away, if this change still has the turn.
     pub(super) async fn remove_checkpoint(&self, number: Checkpoint) -> Result<(), SheafError> {
-        self.remove(&self.checkpoints.dir_of(number), &number.to_string()).await
+        self.remove(&self.checkpoints.dir_of(number), &self.fate.label(number)).await
     }
 
     /// Takes `path` away, if this change still has the turn. `label` tells it from all else that

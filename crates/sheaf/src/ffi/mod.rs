@@ -10,6 +10,7 @@ mod convert;
 mod fortran;
 mod maps;
 mod metadata;
+mod restart;
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::hint::black_box;
@@ -215,4 +216,9 @@ unsafe extern "C" fn sheaf_size(job: *const Job) -> c_int {
 extern "C" fn sheaf_strerror(status: c_int) -> *const c_char {
     let known = usize::try_from(status).ok().and_then(|status| DESCRIPTIONS.get(status));
     known.unwrap_or(&c"unknown status").as_ptr()
+}
+
+#[c_function(on_panic = c"unknown".as_ptr())]
+extern "C" fn sheaf_version() -> *const c_char {
+    sheaf_version::TERMINATED.as_ptr().cast()
 }
