@@ -30,7 +30,7 @@ Their author made these changes, and nobody else has read them yet.
 
 | test | what changed | verdict |
 | --- | --- | --- |
-| `Updates` and its two subclasses in `test_path_crashes.py`, `next_job` in `test_paths.py`, `write` in `test_folder.py`, `close_of_an_unfinished_save_destroys_the_last_one`, `rival_undoes_a_close_in_place`, `pnetcdf_close_beside_a_newer_open_commits_nothing`, `pnetcdf_close_of_one_rank_commits_nothing`, `pnetcdf_close_forgets_its_second_handles_writes`, `half_of_a_failed_close_is_committed_later`, `static_pnetcdf_abort_commits_without_a_pending_write`, `only_hdf5s_bookkeeping_is_excused_at_its_close` | their jobs write a part of a file, and then die, fail, or run beside another. They now set `SHEAF_UPDATES` | the same assertions. `ProvisionalCloses` kills such a close at each step without the setting |
+| `Updates` and its two subclasses in `test_path_crashes.py`, `FlatCrashes`, `next_job` in `test_paths.py`, `write` in `test_folder.py`, `close_of_an_unfinished_save_destroys_the_last_one`, `rival_undoes_a_close_in_place`, `pnetcdf_close_beside_a_newer_open_commits_nothing`, `pnetcdf_close_of_one_rank_commits_nothing`, `pnetcdf_close_forgets_its_second_handles_writes`, `half_of_a_failed_close_is_committed_later`, `static_pnetcdf_abort_commits_without_a_pending_write`, `only_hdf5s_bookkeeping_is_excused_at_its_close` | their jobs write a part of a file, and then die, fail, or run beside another. They now set `SHEAF_UPDATES` | the same assertions. `ProvisionalCloses` and `ProvisionalFlatCrashes` kill such a close at each step without the setting |
 | `test_the_closes_of_separate_opens_count_once_for_keep` | its closes at one moment set `SHEAF_UPDATES`. Without that, a late one may commit the same bytes again | the same assertions, for fewer programs |
 | the recorded check | its MPI jobs set `SHEAF_UPDATES=*`, since its judge takes each close for a save | the same assertions. It does not exercise provisional closes |
 | `left_by` in `hdf5_endings.py`, `close_of_a_second_hdf5_id_commits_half_a_save`, `librarys_own_sync_commits_half_a_save`, `only_hdf5s_bookkeeping_is_excused_at_its_close`, `small_integers_pass_for_hdf5s_bookkeeping`, `save_that_stops_before_its_first_value_is_committed` | a restart that is refused for an unfinished file removes that, and must then read the older save | as the rule demands. `job_that_ends_well_loses_its_hdf5_save` demands the refusal |
