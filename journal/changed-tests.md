@@ -617,6 +617,7 @@ These have had no second reader. All are in `regressions/stored`.
 | `h5close_commits_half_a_save_that_is_not_taken_back` | now `h5close_commits_half_a_save`, and must hold | its static program keeps its symbols |
 | `late_abort_beside_a_writer_replaces_the_last_save` | must hold | the job's next open must fail, where it had to find the earlier save. A new save must end that |
 | `end_of_a_program_commits_or_discards_…`, `unfinished_hdf5_file_stays_in_sight_…`, `static_pnetcdf_commits_without_a_pending_write` | their static programs keep their symbols | otherwise as strict |
+| `hdf5_cell.py`, for `hdf5_reader_follows_another_job` and `paused_hdf5_reader_reads_old_bytes` | its jobs set `SHEAF_UPDATES` | a provisional close would keep the second job out. The verdicts are unchanged |
 | `late_abort_replaces_the_last_save` | its stripped case has gone | otherwise as strict |
 
 ## With no write without a copy, and lists that fail the open

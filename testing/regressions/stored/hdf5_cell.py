@@ -11,7 +11,8 @@ class CellJob(Launch):
     """A job that has made the file with `value` in its cell, and has it open for reading."""
 
     def __init__(self, store, name, value):
-        super().__init__(store, [PROGRAM, name, value], 3)
+        # Each write of the cell is a close that would otherwise be provisional, and keep other jobs out.
+        super().__init__(store, [PROGRAM, name, value], 3, SHEAF_UPDATES="*")
         self.counts = [0, 0, 0]
 
     def order(self, rank, words):
