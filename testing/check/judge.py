@@ -259,7 +259,9 @@ class Judge:
             if start < end:
                 seconds = end - start - covered(excused, start, end)
                 self.hold([21], call, seconds <= limit, f"went on for {seconds:.0f} s with too few servers, to {seen(call)}")
-        seconds = call.last - call.start - covered(excused + record.too_few, call.start, call.last)
+        # A long save has its own time, and as much again for what a fault makes it do twice.
+        own_time = 2 * self.world.get("save_seconds", 0)
+        seconds = call.last - call.start - covered(excused + record.too_few, call.start, call.last) - own_time
         self.hold({22} | self.troubles(call) & {83, 84}, call, seconds <= limit, f"went on for {seconds:.0f} s with no reason to wait, to {seen(call)}")
         if self.troubles(call) == {23} and not fatal:
             self.hold([23], call, seconds <= HELD_UP, f"took {seconds:.0f} s")

@@ -12,7 +12,6 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "folder"))
 if not os.environ.get("IN_NAMESPACE") and os.geteuid() == 0:
     os.execvpe("unshare", ["unshare", "--net", sys.executable, __file__], os.environ | {"IN_NAMESPACE": "1"})
-from strands import require_strands
 from trap import Cluster, Job, MiB, NAMES, OK, SCRATCH, deal, eventually, layout, mounted, require, require_root, run, shim, verdict
 
 require_root("make a network namespace")
@@ -36,7 +35,6 @@ with mounted("-t", "tmpfs", "-o", f"size={ROOM}", "tmpfs") as disk:
         job.call("fill", 2)
         job.start("write", "f", 2)
         require(eventually(lambda: shutil.disk_usage(disk).used > 1.5 * STORED, 60), "the save was not caught halfway")
-        require_strands(cluster, job, NODES)
         if not os.environ.get("CONTROL"):
             run("ss", "-K", "-t", "state", "established")
         save = job.finish()

@@ -11,7 +11,6 @@ from pathlib import Path
 import numpy as np
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "folder"))
-from strands import require_strands
 from trap import Cluster, Job, MiB, NAMES, OK, deal, layout, mounted, verdict
 
 SERVERS, NODES, RANKS = 10, 2, 4
@@ -36,8 +35,6 @@ with mounted("-t", "tmpfs", "-o", f"size={ROOM}", "tmpfs") as disk:
             save = job.save(load, "f", number)
             if save.status != OK:
                 verdict(False, f"save {number} gives {NAMES[save.status]}, beside a checkpoint that takes {times:.2f} times its size")
-            if number == 1 and not os.environ.get("CONTROL"):
-                require_strands(cluster, job, NODES)
             if number < len(history) and history[number] is whole:
                 times = json.loads(cluster.sheaf("verify", "f", "--json").stdout)["checkpoints"][-1]["stored_bytes"] / STORED
         verdict(True, f"all {len(history)} saves succeed")

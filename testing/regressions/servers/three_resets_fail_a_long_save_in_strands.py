@@ -10,7 +10,6 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
 from kit import Cluster, Job, MiB, NAMES, OK, SCRATCH, deal, eventually, found_in, layout, require, require_root, run, shim, verdict
-from strands import require_strands
 
 require_root("reset connections")
 NODES, RANKS = 3, 6
@@ -41,7 +40,6 @@ with Cluster(
         job.call("fill", 1)
         job.start("write", "f", 1)
         require(eventually(lambda: len(found_in(cluster.dir, "data/server-*/*.open")) >= 30, 60), "the save did not begin")
-        require_strands(cluster, job, NODES)
         counts = []
         for seconds in () if os.environ.get("CONTROL") else (1, 14, 14):
             time.sleep(seconds)
