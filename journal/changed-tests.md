@@ -535,6 +535,17 @@ The model's `Crawl` still has at most two aggregators, where it had three before
 | `two_disks_lost_in_turn_lose_unsynced_writes` | between the losses it also goes on when status admits that it cannot tell. It is still expected to fail | status no longer shows zero there |
 | `rot_in_one_members_record_asks_for_a_recovery` | `open.txt` has its new words. It is still expected to fail | the error no longer claims a loss |
 
+## Checks that could not fail
+
+| test | change | verdict |
+| --- | --- | --- |
+| the eight scripts that use `paced_disk.c` or `slow_writes.c` | the fault sees every kind of write, and the script misses if it never fired | stricter |
+| the three scripts on servers that are named for strands | they miss unless a rank that is no leader has dialled a server | stricter |
+| `stuck_target_hangs_the_read_back_of_a_save`, `short_cut_during_the_read_back_fails_a_long_save` | they no longer excuse their only fault | stricter |
+| `partial_save_and_repair_fill_the_disks` | one save in the middle of a slow repair, in place of five tries by chance. The room is the same | it must always show its bug |
+| `restart_of_all_servers_leaves_no_room_for_a_save` | eight servers have synced, where none had. Each has a slow disk of the guide's size, in place of one shared disk | it must always show its bug. The case with none synced, which failed one run in ten and was allowed to, has no script now |
+| the recorded check's limit on a call | with `--long` alone, it adds twice a save's usual time | unchanged without `--long` |
+
 ## With the read-back, encryption and long saves
 
 | test | change | verdict of the second reader |

@@ -9,6 +9,6 @@ So did one with a single server retired and 30 MiB free. Nothing was lost, and s
 
 **Fix.** Not tried, for lack of time. The save could go on from the repaired record, if a repair has committed since its open, and otherwise move nothing.
 
-**Test.** `stored/partial_save_and_repair_fill_the_disks`, which is expected to fail.
+**Test.** `stored/partial_save_and_repair_fill_the_disks`, which is expected to fail. Its disks are slow, so that the save always begins while the repair is under way.
 
 **Cost.** None, since no fix is in place.

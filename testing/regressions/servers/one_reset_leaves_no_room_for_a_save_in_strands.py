@@ -12,6 +12,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "folder"))
 if not os.environ.get("IN_NAMESPACE") and os.geteuid() == 0:
     os.execvpe("unshare", ["unshare", "--net", sys.executable, __file__], os.environ | {"IN_NAMESPACE": "1"})
+from strands import requiring_strands
 from trap import Cluster, Job, MiB, NAMES, OK, SCRATCH, deal, eventually, layout, mounted, require, require_root, run, shim, verdict
 
 require_root("make a network namespace")
@@ -29,7 +30,7 @@ with mounted("-t", "tmpfs", "-o", f"size={ROOM}", "tmpfs") as disk:
                       LD_PRELOAD=str(shim(Path(__file__).with_name("paced_disk.c"))))
     cluster.dir = disk / "cluster"
     cluster.env["SHEAF_CLUSTER"] = str(cluster.dir / "cluster.toml")
-    with cluster, Job(cluster, RANKS, NODES, patience=300) as job:
+    with cluster, Job(cluster, RANKS, NODES, patience=300, wrap=requiring_strands) as job:
         require(job.save(load, "f", 1).status == OK, "the first save failed")
         paced.touch()
         job.call("fill", 2)

@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "folder"))
+from strands import requiring_strands
 from trap import Cluster, Job, MiB, NAMES, OK, deal, layout, mounted, verdict
 
 SERVERS, NODES, RANKS = 10, 2, 4
@@ -28,7 +29,8 @@ with mounted("-t", "tmpfs", "-o", f"size={ROOM}", "tmpfs") as disk:
     cluster = Cluster(SERVERS, aggregators=0, flags=["--keep", 1], SHEAF_INTERFACE="lo")
     cluster.dir = disk / "cluster"
     cluster.env["SHEAF_CLUSTER"] = str(cluster.dir / "cluster.toml")
-    with cluster, Job(cluster, RANKS, NODES, SHEAF_DOMAINS="exchange" if os.environ.get("CONTROL") else "local") as job:
+    way = {"SHEAF_DOMAINS": "exchange"} if os.environ.get("CONTROL") else {"wrap": requiring_strands}
+    with cluster, Job(cluster, RANKS, NODES, **way) as job:
         history = [whole] + [load for between in (6, 7, 5, 8) * 2 for load in (*twelfths[:between], whole)]
         times = 0.0
         for number, load in enumerate(history, 1):

@@ -1,34 +1,44 @@
 #!/usr/bin/python3
-"""Row 135: a save needs room only for the new checkpoint beside the kept ones. Ten servers have the room that docs/deploy.md asks for,
-and that of two more shares. All restart together before they have synced a save. With CONTROL=1 only one does."""
+"""Row 135: a save needs room only for the new checkpoint beside the kept ones.
 
+Ten servers have the room that docs/deploy.md asks for. All restart together when eight have synced their shares of a save, and two
+have not. With CONTROL=1 only one of those two restarts.
+"""
 import os
-import sys
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "folder"))
-from trap import ALWAYS, OK, Cluster, Folder, Job, MiB, Trap, eventually, kill_and_wait, mounted, name, require, verdict, whole
+from by_hand import CONTROL
+from guide_sized import PACED, SERVERS, guide_sized_site, paced
+from kit import NAMES, OK, SCRATCH, Job, MiB, deal, eventually, found_in, layout, require, verdict
 
-SERVERS, SIZE = 10, 200 * MiB
-STORED = SIZE * 9 // 8
-ROOM = 2 * STORED + 3 * STORED // SERVERS + 32 * MiB
-load = whole(SIZE, 4)
+SIZE, UNSYNCED = 200 * MiB, 2
+load = layout(deal(SIZE, 65536, 4), SIZE)
+held = SCRATCH / "held"
 
-with mounted("-t", "tmpfs", "-o", f"size={ROOM}", "tmpfs") as disk:
-    trap = Trap(Folder(disk))
-    cluster = Cluster(SERVERS, aggregators=0, flags=["--keep", 1], SHEAF_INTERFACE="lo", **trap.env)
-    cluster.dir = disk / "cluster"
-    cluster.env["SHEAF_CLUSTER"] = str(cluster.dir / "cluster.toml")
-    with cluster, Job(cluster) as job:
+
+def have_the_others_synced():
+    is_written = site.used_bytes() - before >= 1.125 * SIZE
+    return is_written and not any(found_in(site.data(host), "*.open") for host in SERVERS[UNSYNCED:])
+
+
+with guide_sized_site(SIZE, keep=1, **paced(2.5, "held_seal.c")) as site:
+    # Only the servers that start from now on can have their syncs held.
+    os.environ["HELD_SEAL"] = str(held)
+    for server in range(UNSYNCED):
+        site.end_server(server)
+        site.start_server(server)
+    require(eventually(site.are_all_up, 60), "a server did not come back")
+    with Job(site.store, patience=300) as job:
         require(job.save(load, "f", 1).status == OK, "the first save failed")
-        trap.on("fsync *.open", "hold", span=ALWAYS)
+        before = site.used_bytes()
+        held.touch()
         job.start("write", "f", 2)
-        trap.wait()
-        is_written = eventually(lambda: sum(part.stat().st_size for part in cluster.dir.glob("data/*/*.open")) >= STORED, 30)
-        require(is_written, "the save was not written")
-        restarting = cluster.role("server")[: 1 if os.environ.get("CONTROL") else SERVERS]
-        kill_and_wait(*(server["pid"] for server in restarting))
-        trap.go()
-        cluster.up()
+        require(eventually(have_the_others_synced, 30), "the save was not written and synced")
+        restarting = range(1 if CONTROL else len(SERVERS))
+        for server in restarting:
+            site.end_server(server)
+        held.unlink()
+        PACED.touch()
+        for server in restarting:
+            site.start_server(server)
         saved = job.finish()
-        verdict(saved.status == OK, f"with all servers back, the save gives {name(saved.status)}")
+verdict(saved.status == OK, f"with all servers back, the save gives {NAMES[saved.status]}")

@@ -10,6 +10,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
 from kit import Cluster, Job, MiB, NAMES, OK, SCRATCH, deal, eventually, found_in, layout, require, require_root, run, shim, verdict
+from strands import requiring_strands
 
 require_root("reset connections")
 NODES, RANKS = 3, 6
@@ -35,7 +36,7 @@ with Cluster(
     SHEAF_INTERFACE="lo",
     LD_PRELOAD=str(shim(Path(__file__).with_name("paced_disk.c"))),
 ) as cluster:
-    with Job(cluster, RANKS, NODES, patience=300) as job:
+    with Job(cluster, RANKS, NODES, patience=300, wrap=requiring_strands) as job:
         job.call("load", load)
         job.call("fill", 1)
         job.start("write", "f", 1)
