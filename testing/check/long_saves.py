@@ -2,7 +2,6 @@
 
 A short save on an empty disk can be written again after any fault, and nobody notices. Here a second copy has neither the time nor the room.
 """
-import os
 import signal
 import time
 from pathlib import Path
@@ -22,6 +21,11 @@ FILE = "model"
 class LongWorld(World):
     save_seconds = SAVE_SECONDS
 
+    @property
+    def pacing(self) -> Path:
+        """The disks are slow while this file exists."""
+        return Path(self.scratch, "pacing")
+
     def with_parity(self, size: float) -> float:
         width = min(8, self.servers - self.parity - 1)
         return size * (width + self.parity) / width
@@ -34,9 +38,9 @@ class LongWorld(World):
     def paced(self, disk: str, moved: float) -> dict[str, str]:
         """The environment of a process whose `disk` has to move so many bytes in a save."""
         queue = self.scratch / f"{disk}.paced"
-        if not self.ending.is_set() and not queue.exists():
+        if not queue.exists():
             queue.write_bytes(bytes(8))
-        return {"CHECK_PACED": str(queue), "CHECK_PACED_BYTES": str(moved / SAVE_SECONDS)}
+        return {"CHECK_PACED": str(queue), "CHECK_PACED_BYTES": str(moved / SAVE_SECONDS), "CHECK_PACED_WHILE": str(self.pacing)}
 
     def start(self) -> None:
         super().start()
@@ -58,10 +62,6 @@ class LongWorld(World):
         # It writes its share, and reads that back.
         return env | self.paced(f"server{n}", 2 * self.with_parity(SIZE) / self.servers)
 
-    def stop_pacing(self) -> None:
-        for queue in Path(self.scratch).glob("*.paced"):
-            os.unlink(queue)
-
 
 class LongClients(Clients):
     sizes = {FILE: SIZE}
@@ -78,6 +78,9 @@ class LongClients(Clients):
             if status == OK:
                 self.known[FILE][number] = SIZE
                 self.newest[FILE] = number
+            # The first saves are quick, since room is tight only once the file has all that it keeps.
+            if self.newest[FILE] >= self.world.keep:
+                self.world.pacing.touch()
             self.pause(random, 2)
         return status
 
@@ -132,6 +135,11 @@ class LongNemesis(Nemesis):
         on_servers = ["one_server_briefly", "two_outages_in_turn", "one_roll", "one_catalog_member"]
         return ["calm", "delayed_job", "killed_job"] + (on_servers if self.world.servers else [])
 
+    def play(self) -> None:
+        while not self.world.pacing.exists() and not self.world.ending.wait(0.5):
+            pass
+        super().play()
+
     def last_audit(self) -> None:
-        self.world.stop_pacing()
+        self.world.pacing.unlink(missing_ok=True)
         super().last_audit()

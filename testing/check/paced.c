@@ -1,5 +1,6 @@
 /* LD_PRELOAD: a disk that moves $CHECK_PACED_BYTES a second, in one queue for reads and writes. The file $CHECK_PACED says until when
- * that queue is busy, so all the processes that name one file share one disk. Short calls pass, and all do once that file is gone. */
+ * that queue is busy, so all the processes that name one file share one disk. Short calls pass, and so do all
+ * unless the file $CHECK_PACED_WHILE exists. */
 #include "operations.h"
 
 #include <stdatomic.h>
@@ -30,6 +31,6 @@ static void wait_in_queue(size_t length) {
 
 long fault(struct operation *op) {
     bool is_long = busy_until && is(op, "read write") && length_of(op) >= SHORTEST;
-    if (is_long && is_on(op, "*/disk/@(store|server-+([0-9]))/*") && has_flag("CHECK_PACED")) wait_in_queue(length_of(op));
+    if (is_long && is_on(op, "*/disk/@(store|server-+([0-9]))/*") && has_flag("CHECK_PACED_WHILE")) wait_in_queue(length_of(op));
     return perform(op);
 }
