@@ -35,7 +35,10 @@ class Writers:
 
     def expect(self, numbers, seed, blocks):
         self.assertEqual(self.checkpoints(), {"state": numbers})
-        with self.export("state").open("rb") as copy:
+        self.expect_in(self.export("state"), seed, blocks)
+
+    def expect_in(self, exported, seed, blocks):
+        with exported.open("rb") as copy:
             for index in range(blocks * RANKS):
                 self.assertTrue(copy.read(MIB) == block(seed, index), f"block {index} differs")
             self.assertEqual(copy.read(), b"")
@@ -92,6 +95,8 @@ class Promises(Writers, Rig):
         finally:
             os.kill(owner, signal.SIGCONT)
         self.assertEqual(self.close(job)[0], ["io"] * RANKS)
+        # A listing needs a quorum.
+        self.sheaf("up", ".")
         self.assertEqual(self.checkpoints(), {})
 
     def test_a_server_lost_before_the_close_is_made_good_by_it(self):
@@ -99,8 +104,11 @@ class Promises(Writers, Rig):
         job, _ = self.begin(1, 8)
         self.destroy(servers[1])
         self.commit(job)
+        self.assertEqual(self.checkpoints(), {"state": [1]})
         self.destroy(servers[2])
-        self.expect([1], 1, 8)
+        # Three servers of five are no quorum, so the checkpoint is read by its number.
+        self.sheaf("export", "state", self.dir / "copy", "--checkpoint", 1)
+        self.expect_in(self.dir / "copy", 1, 8)
 
     def test_a_server_lost_before_any_sync_is_made_good_by_the_close(self):
         servers = self.servers()
@@ -108,8 +116,11 @@ class Promises(Writers, Rig):
         self.eventually("the ranks stored", lambda: self.stored_bytes() > 6 * RANKS * MIB)
         self.destroy(servers[1])
         self.commit(job)
+        self.assertEqual(self.checkpoints(), {"state": [1]})
         self.destroy(servers[2])
-        self.expect([1], 1, 8)
+        # Three servers of five are no quorum, so the checkpoint is read by its number.
+        self.sheaf("export", "state", self.dir / "copy", "--checkpoint", 1)
+        self.expect_in(self.dir / "copy", 1, 8)
 
     def test_a_server_that_restarts_before_any_sync_is_made_good_by_the_close(self):
         servers = self.servers()
@@ -138,6 +149,8 @@ class Promises(Writers, Rig):
         for server in servers[1:3]:
             self.destroy(server)
         self.assertEqual(self.close(job)[0], ["io"] * RANKS)
+        # A listing needs a quorum.
+        self.sheaf("up", ".")
         self.assertEqual(self.checkpoints(), {})
 
     def test_a_file_stays_open_while_the_cluster_grows(self):
@@ -157,4 +170,6 @@ class Promises(Writers, Rig):
         for server in servers[1:3]:
             self.destroy(server)
         self.assertEqual(self.close(job)[0], ["io"] * RANKS)
+        # A listing needs a quorum.
+        self.sheaf("up", ".")
         self.assertEqual(self.checkpoints(), {})

@@ -126,3 +126,27 @@ fn a_confirmation_counts_only_from_the_holder_of_a_listed_number() {
     confirmers.insert((ServerId(1), copy()));
     assert_eq!(policy.out_of_service(&confirmers), [1, 3].map(ServerId).into());
 }
+
+#[test]
+fn only_a_server_that_comes_without_its_folder_counts_as_a_loss() {
+    let losses_after = |successor: Identity| {
+        let mut policy = policy(4);
+        policy.give_number(FIRST, &successor);
+        policy.losses
+    };
+    assert_eq!(policy(4).losses, 0, "a first start");
+    assert_eq!(losses_after(process("real", 6, Some(("real", 2)))), 0, "a restart");
+    assert_eq!(losses_after(copy()), 0, "a move");
+    assert_eq!(losses_after(empty()), 1);
+    assert_eq!(losses_after(process("real", 6, Some(("real", 1)))), 1, "an old disk");
+}
+
+#[test]
+fn one_server_speaks_for_the_cluster_only_once_all_others_are_given_up() {
+    let mut policy = policy(3);
+    let left = BTreeSet::from([FIRST]);
+    policy.boots.remove(&ServerId(1));
+    assert!(!policy.has_given_up_all_but(&left));
+    policy.boots.remove(&ServerId(2));
+    assert!(policy.has_given_up_all_but(&left));
+}
