@@ -9,6 +9,7 @@ use sheaf_core::folder::{
     Condition, DESCRIPTION, Description, DirMark, FolderOptions, Format, Found, Outline,
     flat_image, object_path,
 };
+use sheaf_core::records::Numbers;
 use sheaf_core::timeouts::{FOLDER_LASTING_ERROR, FOLDER_SLOWEST_LOOK};
 use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status};
 
@@ -155,6 +156,13 @@ impl Change {
             return Ok(Vec::new());
         }
         let survey = self.checkpoints.survey(options).await?;
+        if survey.pinned != Numbers::default() {
+            // The save that lacks room may be another file's, or a write through MPI-IO, and then names no pin.
+            let file = &self.checkpoints.file;
+            tracing::warn!(
+                "the folder is full, and pinned checkpoints of {file} take room: see `sheaf ls {file}`"
+            );
+        }
         let remembered = newest.policy.after(survey.policy);
         newest.policy = options.policy_for(&self.checkpoints.file, Some(remembered));
         let numbers = without_pinned(numbers, &survey.pinned);

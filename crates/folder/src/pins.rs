@@ -37,7 +37,7 @@ impl Folder {
         seen: Identity,
         pin: Option<Pin>,
     ) -> Result<(), SheafError> {
-        self.change_alone(file, async |change: Change| change.set_pin(seen, pin).await).await
+        self.change_with_reserve(file, async |change: Change| change.set_pin(seen, pin).await).await
     }
 }
 

@@ -90,10 +90,18 @@ impl Folder {
     /// Removes the very checkpoint of `file` that a command has `seen`, unless it is the newest. This may be
     /// repeated.
     pub async fn remove_one(&self, file: &FileName, seen: Identity) -> Result<(), SheafError> {
-        let remove = async |change: Change| change.remove_one(seen).await;
-        let removed = self.with_room_to_remove(|| self.try_change_alone(file, &remove)).await;
+        self.change_with_reserve(file, async |change: Change| change.remove_one(seen).await).await
+    }
+
+    /// As [`Self::change_alone`], for `work` that must succeed in a full folder, and may be repeated for that.
+    pub(super) async fn change_with_reserve<F: Future<Output = Result<(), SheafError>>>(
+        &self,
+        file: &FileName,
+        work: impl Fn(Change) -> F,
+    ) -> Result<(), SheafError> {
+        let result = self.with_room_to_remove(|| self.try_change_alone(file, &work)).await;
         self.refill_reserve().await;
-        removed
+        result
     }
 
     /// As [`Self::catch_up`], in the background. A job that leaves [waits](Self::finish_expiries) for it.
