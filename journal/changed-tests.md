@@ -556,12 +556,24 @@ The model's `Crawl` still has at most two aggregators, where it had three before
 | the simulator's history, and the recorded check's | a partial save over an older base than its job knows may be `CONFLICT`, and must not succeed | likewise |
 | `a_save_is_refused_while_most_servers_are_down_…` in `quorum.rs` | `ls` must fail with four servers of ten, where it had to succeed | a listing names the newest |
 | `a_rack_of_two_goes_on_with_one_server_…` in `quorum.rs` | with one server left, it reads by number, and not the newest | likewise |
+| four tests in `test_promises.py` that destroy two servers of five | two list before the second loss, and then export by number. Two start empty servers before they list | likewise |
 | `replaced_catalog_gives_an_older_checkpoint` | it also asks `ls`, `export` and the mount, and reads by number | stricter |
 | `earlier_builds_cluster_file_sends_bytes_in_the_clear` | it asks for the notice too. Its control sets `trust_network`, and must see the bytes | stricter |
 | the tests that set `encrypt` | they set `trust_network`, or nothing. `checkpoint_bytes_cross_the_network_in_the_clear` lost a control that only set the default | the key has changed |
 | `a_write_that_was_damaged_on_the_way_…` | it runs with and without encryption | stricter |
 | `two_disks_lost_in_turn_lose_unsynced_writes` | between the losses it also goes on when status admits that it cannot tell. It is still expected to fail | status no longer shows zero there |
 | `rot_in_one_members_record_asks_for_a_recovery` | `open.txt` has its new words. It is still expected to fail | the error no longer claims a loss |
+
+## Checks that could not fail
+
+| test | change | verdict |
+| --- | --- | --- |
+| the eight scripts that use `paced_disk.c` or `slow_writes.c` | the fault sees every kind of write, and the script misses if it never fired | stricter |
+| the three scripts on servers that are named for strands | they miss unless a rank that is no leader has dialled a server | stricter |
+| `stuck_target_hangs_the_read_back_of_a_save`, `short_cut_during_the_read_back_fails_a_long_save` | they no longer excuse their only fault | stricter |
+| `partial_save_and_repair_fill_the_disks` | one save in the middle of a slow repair, in place of five tries by chance. The room is the same | it must always show its bug |
+| `restart_of_all_servers_leaves_no_room_for_a_save` | eight servers have synced, where none had. Each has a slow disk of the guide's size, in place of one shared disk | it must always show its bug. The case with none synced, which failed one run in ten and was allowed to, has no script now |
+| the recorded check's limit on a call | with `--long` alone, it adds twice a save's usual time | unchanged without `--long` |
 
 ## With the read-back, encryption and long saves
 
@@ -646,6 +658,11 @@ These have had no second reader yet.
 | `test_named_files.py`, `patterns_as_typed_protect_nothing` | a stored file's path has a signpost, where it had to be free. The second names `segments` |
 | `neighbour_in_a_list_parts_a_name_with_a_space` | it tells a stored file by its `FILE.sheaf`, since that is now at its path too |
 | `lists_with_spaces_or_semicolons` | it names `segments`, and asks whether the bytes are at the path |
+| `flat_edit_in_place_destroys_the_checkpoint` | it edits as the owner and not as root, at three moments, and the edit must be refused. It includes `flat_edit_that_sets_the_time_back_is_replaced`, which is deleted. **Looser** for root and after `chmod u+w` |
+| `flat_saves_within_a_second_look_alike` | a fault dates all writes alike, so it always shows on the old build. It also deletes the file, and goes back |
+| the scripts of a flat file's mode: `death_within_a_flat_rename_…`, `flat_commit_undoes_…`, `flat_save_undoes_…`, `passing_error_closes_…`, `chmod_within_the_rename_…`, `colleague_who_finishes_…`, `colleagues_copy_…`, `shared_file_changes_its_group_…` | they expect the same mode without the right to write. Where a case only added that right, it changes another |
+| `going_back_passes_only_the_later_images_…` in `mark.rs` | an image counts from its birth, so more of them are refused as the user's |
+| `roots_restart_closes_the_list_of_arrays` | root makes the owner's copy, since root's older image is closed |
 | `static_pnetcdf_cannot_restart` | it names `segments`, and has a case in `flat` too |
 
 ## With late aborts, error handlers and static Fortran variables

@@ -7,6 +7,7 @@ import pickle
 import sys
 import tracemalloc
 import weakref
+from pathlib import Path
 from unittest import mock
 
 import h5py
@@ -58,7 +59,9 @@ class Python(ClusterTest):
         self.assertFalse(self.job.should_stop())
 
     def test_the_package_has_the_version_of_the_command(self):
-        self.assertEqual(self.succeeds("sheaf --version"), f"sheaf {sheaf.__version__}\n")
+        # They may have been compiled at different commits of the same sources.
+        digest = sheaf.__version__[-8:]
+        self.assertRegex(self.succeeds("sheaf --version"), rf"^sheaf .*[+.]{digest}\n$")
 
     def test_arrays_come_back_as_they_were(self):
         arrays = {type: np.arange(24).astype(type).reshape(2, 3, 4) for type in TYPES}
@@ -141,6 +144,12 @@ class Python(ClusterTest):
         east = sheaf.Block(room[:, 2:], (2, 6), (0, 3), halo=[(0, 0), (1, 0)])
         self.job.load_into("f", {"a": [west, east]})
         assert_equal(room, whole)
+
+    def test_a_path_serves_as_a_name(self):
+        name, cells = Path("run") / "f", np.zeros(2)
+        sheaf.save(name, 1, {"a": np.ones(2)})
+        self.assertEqual((self.job.resume(name, {"a": cells}), self.job.checkpoints("run/f")), (1, [1]))
+        assert_equal([cells, sheaf.load(name)["a"]], np.ones((2, 2)))
 
     def test_a_mistake_in_a_map_is_named(self):
         for words, ids, more in [
