@@ -23,7 +23,8 @@ In each, what the program meant shows only in how the job ends. So all three now
 The price is that the first save in several opens stays provisional until the next has rewritten it, or the job ends well. Nothing tells its last close from the one before.
 
 An ordinary path has no record of who wrote it. So there a save that *begins* by adding bytes to another job's file is taken to continue that job's save.
-It stays provisional, and if its later closes add nothing, the next save's first close can pass for its end. A stored file knows its job, and does not have this gap.
+It stays provisional, and if its later closes add nothing, the next save's first close can pass for its end. A stored file knows its job, and has this gap only within one.
+A note after every close by some ranks would narrow it as far for paths, but would leave a directory beside each file of a job that saves one file for each rank.
 
 ## Knowing which bytes were written
 

@@ -79,6 +79,8 @@ pub struct Counted {
     verdict: Verdict,
     /// Whether the file was provisional before it.
     was_provisional: bool,
+    /// The job's notes of the file. An ordinary save has none, and so removes nothing.
+    notes: Vec<Note>,
 }
 
 /// Counts the edits that have made the `new` version of the `old` one. If that is the last whole version, keeps it.
@@ -89,7 +91,9 @@ pub fn count(
     old: &Entry,
     new: Version,
 ) -> io::Result<Counted> {
-    let was_provisional = kept::exists(place, job, Note::Whole)?;
+    let all_notes = insist(|| place.notes())?.into_iter();
+    let notes = Vec::from_iter(all_notes.filter(|(owner, _)| *owner == job).map(|(_, note)| note));
+    let was_provisional = notes.contains(&Note::Whole) && kept::exists(place, job, Note::Whole)?;
     let old_version = old.version()?.filter(|_| draft.edits.cut != Some(0));
     let recalled = old_version.and_then(|version| recall(place, job, version));
     let mut save =
@@ -106,7 +110,7 @@ pub fn count(
         endings::remember(place, job, Undecided::Save);
         kept::keep(place, job, Note::Whole, old)?;
     }
-    Ok(Counted { progress: Progress { version: new, save }, verdict, was_provisional })
+    Ok(Counted { progress: Progress { version: new, save }, verdict, was_provisional, notes })
 }
 
 impl Counted {
@@ -119,13 +123,13 @@ impl Counted {
 
     /// Follows the commit of `draft`.
     pub fn conclude(self, place: &Place, job: u64, draft: &mut Draft) -> Result<()> {
-        let Self { progress, verdict, was_provisional } = self;
+        let Self { progress, verdict, was_provisional, notes } = self;
         let save = &progress.save;
         draft.edits = Default::default();
-        if save.phase != Phase::Adding {
+        if notes.contains(&Note::Older) && save.phase != Phase::Adding {
             kept::remove(place, job, Note::Older).ok();
         }
-        if kept::remove(place, job, Note::Deleted).is_ok() {
+        if notes.contains(&Note::Deleted) && kept::remove(place, job, Note::Deleted).is_ok() {
             endings::forget(place, job, Undecided::Deletion);
         }
         if save.is_provisional() {
@@ -141,11 +145,11 @@ impl Counted {
         }
         // Another of the job's processes may go on with this save, and must know what it has left.
         let has_gaps = !save.previous.is_all_of(progress.version.size);
-        let has_emptied = save.began_empty && place.replaced(draft.id).is_file();
-        if !draft.is_whole_job && (has_gaps || has_emptied) {
+        let has_emptied = || save.began_empty && place.replaced(draft.id).is_file();
+        if !draft.is_whole_job && (has_gaps || has_emptied()) {
             endings::remember(place, job, Undecided::Tidying);
             insist(|| write_note(place, job, &progress)).ok();
-        } else {
+        } else if notes.contains(&Note::Save) {
             place.note(job, Note::Save).remove().ok();
         }
         draft.progress = (has_gaps || save.began_empty).then_some(progress);
