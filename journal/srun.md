@@ -14,7 +14,7 @@ The layer found its job through MPI's name service, and `srun` has no usable one
 
 Now the layer never touches the service under `srun`. The step takes the election's place, and only that: a first open by all ranks still draws a random name.
 [job-names](job-names.md) rejected launchers' names because of `./model || ./model`. That can happen within one task too. With pmi2 a second `MPI_Init` after
-a finalize dies of SIGPIPE, but with pmix it works.
+a finalize dies of SIGPIPE, but with pmix it works. After a crash neither allows one. Without a way to tell the two apart, the second program read the half save of a first that had finalized and exited with 1.
 
 | to tell two programs of one step apart | verdict |
 | --- | --- |
