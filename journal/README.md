@@ -99,6 +99,8 @@ Older entries use words that the code has since dropped:
 | [flat-name](flat-name.md) | `DIR/FILE` is replaced only if a link, a mark or its bytes show that it is Sheaf's own |
 | [work-beside-checkpoints](work-beside-checkpoints.md) | A file's turn and saves lie in `FILE.sheaf/.work`, which ends the search for nested stores |
 | [undoubted-checkpoints](undoubted-checkpoints.md) | Only a checkpoint that is not in doubt counts towards `keep` |
+| [pins](pins.md) | A pin is in the checkpoint's record, and a description says in which directories it was committed |
+| [resuming](resuming.md) | The ranks try each checkpoint in turn, and the job's first save sets the damaged ones aside |
 | [late-expiry](late-expiry.md) | A large checkpoint's expiry follows the outcome, and the nodes check what a save inherits |
 | [looking-first](looking-first.md) | A stored file shows at its path: flat by default, or a signpost, and a look that finds nothing asks the store |
 | [flat-rights](flat-rights.md) | A flat file takes its rights as it is replaced |
