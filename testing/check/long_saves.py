@@ -1,6 +1,6 @@
 """The world, clients and faults of `--long`: one model whose saves take a minute, on disks with just the room that the guides ask for.
 
-A short save on an empty disk can be written again after any fault, and nobody notices. Here a second copy has neither the time nor the room.
+A short save on an empty disk can be written again after any fault, and nobody notices. Here there is no room for a second copy.
 """
 import signal
 import time
@@ -65,6 +65,7 @@ class LongWorld(World):
 
 class LongClients(Clients):
     sizes = {FILE: SIZE}
+    saves_begun = 0
 
     def model(self, job: Job, random: Random) -> int:
         """Restarts, and then saves all of its state again and again. Gives the last status."""
@@ -72,6 +73,7 @@ class LongClients(Clients):
         status: int = self.read(job, random, FILE, layout=layout)
         while status != PEER_LOST and not self.world.ending.is_set():
             self.may_save(job.lane)
+            self.saves_begun += 1
             number = self.newest[FILE] + 1
             status = job.call("save", FILE, number, SIZE, next(self.world.numbers), "plain", layout)["status"]
             self.saving.discard(job.lane)
@@ -92,18 +94,24 @@ class LongNemesis(Nemesis):
     """One routine fault at a time, at any moment of a save. None of them excuses a refusal."""
 
     def aim(self, job: Job | None = None) -> None:
-        job = job or self.world.jobs.get(FILE)
-        if job and job.calling.wait(5):
-            self.hold(0, SAVE_SECONDS)
+        """Returns at some moment of the next save, so that no save meets two scenarios."""
+        begun = self.clients.saves_begun
+        while self.clients.saves_begun == begun and not self.world.ending.wait(0.1):
+            pass
+        self.hold(0, SAVE_SECONDS)
 
     def trouble_jobs(self) -> None:
         """Faults of the job are scenarios here. At the usual rate no save would ever end."""
 
+    def trouble_join(self, job: Job) -> None:
+        """The ordinary check has these."""
+
     def strike_model(self, kinds: list[str]) -> None:
-        job = self.world.jobs.get(FILE)
-        if job and job.joined and not job.troubled:
-            job.troubled = True
-            self.trouble(job, self.random.choice(kinds), self.random.getrandbits(32))
+        self.aim()
+        job = self.world.jobs[FILE]
+        with job.in_fault:
+            if job.joined:
+                self.strike_job(job, self.random.choice(kinds), self.random)
 
     def delayed_job(self) -> None:
         self.strike_model(["pause-node", "cut-node", "reset"])
