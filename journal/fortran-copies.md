@@ -21,7 +21,12 @@ What is added once must be static, and share its saved cells with no other such 
 
 All 24 sizes are now right in all three ways, under gfortran 12 and 14 and flang 22. 2,000 and 8,000 blocks take 8 and 38 ms to add.
 A begin of 40 MB from `add_fields` raises the peak of memory by 71 MB, most of the rest being buffers, so there is no second copy.
-`sheaf_lend` hands C the variable's address, and does nothing for each cell. It has not been timed on an optimised build.
+`sheaf_lend` hands C the variable's address, and does nothing for each cell. These are seconds of processor time for a save of 256 MiB to memory, in three rounds in turn.
+The build was not optimised and the machine was busy, so only the ratios mean anything.
+
+| C | `sheaf_lend` | `add_fields` |
+| --- | --- | --- |
+| 0.75, 0.69, 0.70 | 0.71, 0.80, 0.71 | 1.01, 0.89, 0.91 |
 
 ## A load has a step between two reads
 
