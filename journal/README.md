@@ -145,6 +145,7 @@ Older entries use words that the code has since dropped:
 | [one-machine-interface](one-machine-interface.md) | Async code reaches the machine through one trait, so the simulator runs what ships |
 | [fs-crate](fs-crate.md) | The file system has a crate of its own, and the simulator skips none of its calls |
 | [simulator](simulator.md) | Seeded faults in virtual time, which strike at steps of the protocol |
+| [fresh-seeds](fresh-seeds.md) | No test names a seed. What fresh seeds found, and how an open bug is recognised by its evidence |
 | [model-and-fuzzing](model-and-fuzzing.md) | An exhaustive model of commit, fencing and reclaiming, and fuzzers for the decoders |
 | [chaos](chaos.md) | Real processes under faults, judged only by what their clients recorded |
 | reviews [1](review-1.md), [2](review-2.md), [3](review-3.md), [4](review-4.md), [5](review-5.md), [6](review-6.md), [7](review-7.md), [8](review-8.md), [9](review-9.md) | What people who wrote none of the code found |

@@ -633,6 +633,16 @@ These have had no second reader yet.
 | `lists_with_spaces_or_semicolons` | it names `segments`, and asks whether the bytes are at the path |
 | `static_pnetcdf_cannot_restart` | it names `segments`, and has a case in `flat` too |
 
+## With [seeds that are drawn anew](fresh-seeds.md)
+
+| test | change | verdict, which no second reader has checked |
+| --- | --- | --- |
+| `known.rs`, and its test in `seeds.rs` | both pinned seeds are fixed, and no seed is named. In any scenario, one seed and one more in a thousand may be late if the fault log shows that its only aggregator crawled | stricter by the two seeds, and **looser** by that open bug |
+| `slow_aggregator.rs` | each late call must show that evidence | stricter |
+| `long_calls.rs`, `silent_node.rs` | their old limits are back, in three scenarios that are expected to fail. The looser ones still must hold | stricter |
+| `stuck-long-tasks` | 300 seeds, none excused, and one reader | stricter |
+| `only_a_task_that_has_begun_again_waits_ever_longer` | it asked for 768 s after the restarts of ten other tasks, which was the bug. It now asks that only a task's own restarts double its limit | another rule |
+
 ## With late aborts, error handlers and static Fortran variables
 
 The reader ran the scripts of aborts, handlers and the repeated write, and had the Fortran programs print why they were refused. The rest was only read.

@@ -6,6 +6,6 @@
 
 **Cause.** The limit of a task that has begun again doubles with every unfinished restart of any task. It reached 940 s. Each save also first waits about 245 s, since too few tasks end to show the pace.
 
-**Fix.** None yet. A task's limit could double only with its own restarts. A file system that has stopped altogether would then get more files.
+**Fix.** The restarts of other tasks [add 60 s at most](../fresh-seeds.md). The first wait is as long as it was.
 
-**Test.** Only that seed.
+**Test.** `tasks_that_have_waited_in_a_jam_do_not_put_off_a_first_restart_for_minutes`, and 300 seeds of that scenario.

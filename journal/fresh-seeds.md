@@ -1,0 +1,58 @@
+# Seeds that are drawn anew
+
+**Problem.** Almost any change to Sheaf turns each of the simulator's 89,000 seeds into another run. The suite passed on its own seeds, but fresh ones failed: 5 of 1,520 in `crawling`,
+and one in some thousands of three other scenarios. Two seeds were also pinned to fail. So most changes would have failed the suite, whether or not they were right.
+
+**Decision.** No test names a seed. Each cause is fixed and has a test that fails without the fix on every seed. A cause that stays open is recognised by evidence.
+
+## The causes
+
+The seeds are those of 5ba9d2ef. The last column was measured on a build that had the scenario and none of the fixes.
+
+| seeds | cause | fix | test | fails without it |
+| --- | --- | --- | --- | --- |
+| `crawling`: 91000005, 92000046, 92000112, 94000081, 94000428 | On disks that take 2 or 3 s for a stripe, one operation now and then took 4 to 8 s. That counted as a hang, which ended a seal or a read-back. The server's whole share was written again, and the next round met the next such operation | A server reports its disk's *pace*: the third longest of its last 32 stalls. The disk has hung only after 4 s and three times that pace | `uneven-crawl` | 8 of 8 |
+| `folder-strands`: 1455401018 | A draft began as a copy of a checkpoint in `SHEAF_FROM`. Each window listed the whole rest of the file, and so read every later index again. The 40 segments took 8 s each at first, and 0.1 s at the end | A window lists only as far as it needs, in steps that double | `copied-base` | 8 of 8 |
+| `segments`: 1455401216 | An open in a full folder spent the reserve a file at a time, and looked at up to 80 files in turn before each. That took 34 s, and the wait for a dead job's room 30 s more | It looks at 32 side by side | `full-at-open` | 12 of 12 |
+| `drafts`: 1666, which was pinned | A save waited for a dead job's whole lease, although its full disk had room again | The wait ends when any server has more room. Such a wait does not count as the last clean-up, up to three times | `room-returns` | 20 of 20 |
+| `stuck-long-tasks`: 6, which was pinned | The restarts of other tasks doubled a task's limit, up to 16 times the usual one. But the usual task had itself waited 30 s for windows, so a stuck call got 710 s | Other tasks add 60 s at most. Only a task's own restarts double its limit further | two tests in `core/hedge/stuck_files.rs` | they are exact |
+| `retiring`: 1455401034 | The only aggregator was so slow that its links kept falling silent. The call was refused after 72 s | **None**: see below | `crawling-aggregator`, which is expected to fail | 19 of 2,000 |
+
+All five seeds of `crawling` ended in the read-back, which was the first guess at their cause. But the first round of 91000005 was lost in a seal, so a new read-back would not have ended it.
+
+A save of long tasks still waits about four minutes before its first restart, since too few tasks end to show the pace. The seven saves of a seed took 140 to 2,800 s in four seeds that were timed.
+
+### Other ways to treat a slow disk
+
+None of these was built.
+
+| option | why not |
+| --- | --- |
+| count stalls of 0.5 s, and not 2 s, towards "many disks are stalling" | Busy disks have those all the time, so a disk that has really hung would be waited for 20 to 32 s |
+| remember a shared stall for longer than 20 s | A client sees only the stalls that its probes happen to meet. The server sees all |
+| put the question again once the disk is back | It races a rebuild on the same slow disks, and a read-back would begin afresh each time |
+
+**Cost.** A disk that has lately had three operations of 1 s counts as hung after 7 s, and not 4. Hedges go round it as soon as ever.
+
+### The aggregator that crawls
+
+With up to 3 s of delay each way, the answer to a ping can take longer than a link's 4 s. Tasks then fail at random, and the call takes 70 to 360 s to succeed or to be refused. Three fixes were considered.
+
+| option | why not |
+| --- | --- |
+| refuse within 40 s once the aggregator crawls and a task has failed, as for a server | It would refuse calls that succeed today, on aggregators that are only overloaded |
+| once a refusal would be late, allow 16 more failures, as for a server | If that aggregator is then cut off from the servers, the refusal misses row 21's minute |
+| let a link's limit on silence grow with its round trip | This is the cause. But every limit on noticing a death rests on that limit, so it is a design of its own |
+
+The judge now says so when a late call had no aggregator but one with 1.5 s of delay or more, for at least as long as it was late. `known.rs` lets one seed of a sweep fail with those words, and one more in each thousand.
+
+## Tests at their old strength
+
+| test | old demand | today |
+| --- | --- | --- |
+| `timed-silent-node` | the save ends 4 s after the cut | fails on every seed, by the read-back's 5 to 9 s |
+| `timed-long-calls` | a save of 120 s of disk time takes 150 s | fails, at 273 to 281 s |
+| `tight-long-calls` | room for the bytes and their parity, and not 4.4% more for indexes and trailers | 2 of 40 seeds got `SHEAF_NO_SPACE`, each after a server was lost late in the save. Those cases now have five times the weight |
+| `stuck-long-tasks` | 300 seeds, none excused, and one rank reads the file back | holds |
+
+The first three are expected failures, beside their looser twins, which must hold.
