@@ -78,11 +78,13 @@ int sheaf_read_all(sheaf_job *job, const char *file, uint64_t *checkpoint,
 
 #define SHEAF_MAX_AXES 8
 
-/* The types of cells. A complex number is a pair, with its real part first. */
+/* The types of cells. A complex number is a pair, with its real part first. A SHEAF_BOOL is one
+ * byte, 0 or 1. Texts of a fixed length are an array of SHEAF_CHAR whose fastest axis is that length. */
 enum {
     SHEAF_INT8 = 1, SHEAF_INT16, SHEAF_INT32, SHEAF_INT64,
     SHEAF_UINT8, SHEAF_UINT16, SHEAF_UINT32, SHEAF_UINT64,
-    SHEAF_FLOAT32, SHEAF_FLOAT64, SHEAF_COMPLEX64, SHEAF_COMPLEX128
+    SHEAF_FLOAT32, SHEAF_FLOAT64, SHEAF_COMPLEX64, SHEAF_COMPLEX128,
+    SHEAF_CHAR, SHEAF_BOOL, SHEAF_FLOAT16, SHEAF_BFLOAT16, SHEAF_FLOAT8_E4M3FN, SHEAF_FLOAT8_E5M2
 };
 
 /* Whether the last index varies fastest, or the first. */
@@ -160,6 +162,42 @@ int sheaf_save(sheaf_job *job, const char *file, uint64_t checkpoint, const shea
 int sheaf_load(sheaf_job *job, const char *file, uint64_t *checkpoint, const sheaf_array *arrays,
                size_t count);
 
+/* Loads the newest checkpoint that is whole, as sheaf_load or sheaf_read_all does, and stores its
+ * number at *checkpoint. If the file has none at all, that is 0, with SHEAF_OK and no memory touched.
+ *
+ * It passes over only checkpoints that give SHEAF_CORRUPT, and logs each. If none is whole, it gives
+ * SHEAF_CORRUPT. It changes nothing. This job's first save of the file sets aside what was passed
+ * over, so that those numbers can be used again. That is freed only when a save lacks room. */
+int sheaf_resume(sheaf_job *job, const char *file, uint64_t *checkpoint, const sheaf_array *arrays,
+                 size_t count);
+int sheaf_resume_pieces(sheaf_job *job, const char *file, uint64_t *checkpoint,
+                        const sheaf_piece *pieces, size_t count, void *buffer);
+
+/* The numbers of the checkpoints that `file` keeps, the oldest first. This is collective.
+ *
+ * *count says for how many there is room, and is set to how many there are, which may be 0. With
+ * NULL for `numbers`, only *count is set. If they do not fit on some rank, all get SHEAF_INVALID. */
+int sheaf_checkpoints(sheaf_job *job, const char *file, uint64_t *numbers, size_t *count);
+
+/* Finds a checkpoint, or the newest if *checkpoint is 0, and reads none of its cells. This is
+ * collective. It stores the number, and at `arrays`, unless that is NULL, how many arrays it has. */
+int sheaf_find(sheaf_job *job, const char *file, uint64_t *checkpoint, size_t *arrays);
+
+/* Describes an array, counted from 0, of the checkpoint that the last sheaf_find has found. This is
+ * not collective. It sets name, type, order, axes and shape, makes `count` the shape, and all else
+ * zero. The name is valid until the job's next sheaf_find, or until it is left. */
+int sheaf_inquire(sheaf_job *job, size_t index, sheaf_array *array);
+
+/* These three are collective. After SHEAF_PEER_LOST or SHEAF_UNAVAILABLE, the change may have been
+ * made all the same. Each may be repeated.
+ *
+ * sheaf_go_back removes the checkpoints above this one, whose numbers can then be used again. It
+ * removes nothing if this one is damaged, or with SHEAF_CONFLICT if a later one is pinned by hand.
+ * A pinned checkpoint neither expires nor counts as one of those that the file keeps. */
+int sheaf_go_back(sheaf_job *job, const char *file, uint64_t checkpoint);
+int sheaf_pin(sheaf_job *job, const char *file, uint64_t checkpoint);
+int sheaf_unpin(sheaf_job *job, const char *file, uint64_t checkpoint);
+
 /* What a save in the background reads from. */
 enum {
     SHEAF_LEND,    /* the caller's own memory, which must not change until the save has ended */
@@ -191,7 +229,7 @@ enum { SHEAF_TEXT = 100 };
 typedef struct {
     const char *array; /* the array that it belongs to, or NULL for the checkpoint */
     const char *name;  /* 1 to 255 bytes of UTF-8; of two with one name, the later counts */
-    int type;          /* SHEAF_TEXT, or a type of cells that is not complex */
+    int type;          /* SHEAF_TEXT, a type of integers, SHEAF_FLOAT32 or SHEAF_FLOAT64 */
     const void *value;
     size_t count; /* how many numbers there are; 0 means 1 */
 } sheaf_attribute;
@@ -231,6 +269,12 @@ int sheaf_test(sheaf_job *job);
  * collective. SHEAF_INVALID if none has begun. */
 int sheaf_wait(sheaf_job *job);
 
+/* Sets *stop to 1 on all ranks if any rank's flag is not zero, or if the time until SHEAF_DEADLINE or
+ * SLURM_JOB_END_TIME allows only one more save and one more gap between these calls. Otherwise to 0.
+ * Collective, and quick: it does not wait for a save in the background. After an error *stop is 1.
+ * If a rank is lost during the call, some ranks may get the answer, and the error in their next. */
+int sheaf_should_stop(sheaf_job *job, int flag, int *stop);
+
 /* Leaves the job and frees it. Takes a few seconds at most, once any save in the background has
  * ended. Returns that save's failure, if nobody has waited for it. NULL is allowed. */
 int sheaf_leave(sheaf_job *job);
@@ -238,6 +282,9 @@ int sheaf_leave(sheaf_job *job);
 /* This process's rank, and how many ranks there are. */
 int sheaf_rank(const sheaf_job *job);
 int sheaf_size(const sheaf_job *job);
+
+/* The release, the commit and a digest of the sources: "0.3.0+5ba9d2ef.3fa1c2d4". The text is static. */
+const char *sheaf_version(void);
 
 /* What a status means. The text is static. */
 const char *sheaf_strerror(int status);
