@@ -7,7 +7,7 @@ and one in some thousands of three other scenarios. Two seeds were also pinned t
 
 ## The causes
 
-The seeds are those of 5ba9d2ef. The last column was measured on a build that had the scenario and none of the fixes.
+The seeds that are named are those of 5ba9d2ef. The last column was measured on a build that had the scenario and none of the fixes.
 
 | seeds | cause | fix | test | fails without it |
 | --- | --- | --- | --- | --- |
@@ -16,6 +16,7 @@ The seeds are those of 5ba9d2ef. The last column was measured on a build that ha
 | `segments`: 1455401216 | An open in a full folder spent the reserve a file at a time, and looked at up to 80 files in turn before each. That took 34 s, and the wait for a dead job's room 30 s more | It looks at 32 side by side | `full-at-open` | 12 of 12 |
 | `drafts`: 1666, which was pinned | A save waited for a dead job's whole lease, although its full disk had room again | The wait ends when any server has more room. Such a wait does not count as the last clean-up, up to three times | `room-returns` | 20 of 20 |
 | `stuck-long-tasks`: 6, which was pinned | The restarts of other tasks doubled a task's limit, up to 16 times the usual one. But the usual task had itself waited 30 s for windows, so a stuck call got 710 s | Other tasks add 60 s at most. Only a task's own restarts double its limit further | two tests in `core/hedge/stuck_files.rs` | they are exact |
+| `stuck-long-tasks`: 3 of 300, once it had that many | With `keep` at 1, a read-back was given up after 10 s and twice the time of the writing, although it was getting on. Reads are not pipelined as writes are, so in a distant folder no older checkpoint would ever expire | It is given up only after so long a silence | `slow-read-back` | 12 of 12 |
 | `retiring`: 1455401034 | The only aggregator was so slow that its links kept falling silent. The call was refused after 72 s | **None**: see below | `crawling-aggregator`, which is expected to fail | 19 of 2,000 |
 
 All five seeds of `crawling` ended in the read-back, which was the first guess at their cause. But the first round of 91000005 was lost in a seal, so a new read-back would not have ended it.
@@ -53,6 +54,7 @@ The judge now says so when a late call had no aggregator but one with 1.5 s of d
 | `timed-silent-node` | the save ends 4 s after the cut | fails on every seed, by the read-back's 5 to 9 s |
 | `timed-long-calls` | a save of 120 s of disk time takes 150 s | fails, at 273 to 281 s |
 | `tight-long-calls` | room for the bytes and their parity, and not 4.4% more for indexes and trailers | 2 of 40 seeds got `SHEAF_NO_SPACE`, each after a server was lost late in the save. Those cases now have five times the weight |
-| `stuck-long-tasks` | 300 seeds, none excused, and one rank reads the file back | holds |
+| `stuck-long-tasks` | 300 seeds, none excused, and one rank reads the file back | holds, but for stripes of 64 bytes at the highest latency |
+| `lone-reader` | that corner. Some domains then make 4,129 files, whose manifest alone takes 23 s to read | 6 of 30 seeds are late |
 
-The first three are expected failures, beside their looser twins, which must hold.
+All but the fourth are expected failures, beside their looser twins, which must hold.

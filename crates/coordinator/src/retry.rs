@@ -32,6 +32,8 @@ struct State {
     last_no_space: Option<SheafError>,
     last_other_error: Option<SheafError>,
     failures: u64,
+    /// When the attempt was last seen to read back what it has written.
+    read_back_at: Duration,
     /// How many answers from the catalog or the job's nodes are overdue now.
     overdue: u32,
     /// When the attempt was first seen to lack anything.
@@ -131,6 +133,18 @@ impl<'a> RetryPolicy<'a> {
     /// How many tries have failed so far, of all the attempt's steps and tasks.
     pub fn failures(&self) -> u64 {
         self.state.lock().failures
+    }
+
+    /// Takes note that the read-back was getting on so long `ago`.
+    pub fn note_reading_back(&self, ago: Duration) {
+        let at = self.context.host.now().saturating_sub(ago);
+        let mut state = self.state.lock();
+        state.read_back_at = state.read_back_at.max(at);
+    }
+
+    /// How long ago that last was.
+    pub fn time_since_reading_back(&self) -> Duration {
+        self.context.host.now().saturating_sub(self.state.lock().read_back_at)
     }
 
     /// Must be held while anything is tried, or the clock takes a slow try for a pause of this process.

@@ -1,5 +1,6 @@
 //! Reading what a save has written and synced, from beneath the page cache.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,11 +32,28 @@ impl Folder {
         Ok(())
     }
 
-    /// Fails unless the manifest at `root` and its list of arrays are whole in `dir`.
-    pub async fn read_back_root(&self, dir: &str, root: &Root) -> Result<(), SheafError> {
+    /// Fails unless the manifest at `root` and its list of arrays are whole in `dir`. If that takes long,
+    /// `progress` is told the bytes that have come.
+    pub async fn read_back_root(
+        &self,
+        dir: &str,
+        root: &Root,
+        progress: &(dyn Fn(u64) + Sync),
+    ) -> Result<(), SheafError> {
         let reader = self.uncached_reader(dir);
-        reader.manifest(root).await?;
-        reader.list(root).await.map(drop)
+        let mut read = pin!(async {
+            reader.manifest(root).await?;
+            reader.list(root).await.map(drop)
+        });
+        loop {
+            let before = reader.traffic();
+            if let Some(result) = self.host.timeout(timeouts::FOLDER_LATE_CALL, &mut read).await {
+                return result;
+            }
+            if reader.traffic() > before {
+                progress(reader.traffic() - before);
+            }
+        }
     }
 
     /// Fails unless all of the `kept` checkpoint can be read, and is whole. That may be slow, but not

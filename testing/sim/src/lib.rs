@@ -174,6 +174,10 @@ pub enum Scenario {
     StuckTarget,
     /// As `StuckTarget`, where each task writes dozens of files.
     StuckLongTasks,
+    /// One rank reads a checkpoint of up to thousands of files from a distant folder.
+    LoneReader,
+    /// A folder keeps one checkpoint, and reading a save back takes far longer than writing it.
+    SlowReadBack,
     /// A draft begins as a copy of a checkpoint of many files, in a distant folder that `SHEAF_FROM` names.
     CopiedBase,
     /// A draft begins in a distant folder that is full, and that has a dead job's draft.
@@ -366,6 +370,8 @@ pub fn simulate(
         Scenario::Lustre | Scenario::NewWay | Scenario::UnmountedFrom => {
             cluster = folder::draw_cluster(&rng, rng.pick(&[Format::Segments, Format::Flat]))
         }
+        Scenario::LoneReader => cluster = folder::distant::cluster(&rng, folder::SMALLEST_STRIPE),
+        Scenario::SlowReadBack => cluster = folder::distant::cluster(&rng, 256),
         Scenario::Wide => world::widen(&mut cluster, &rng),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&rng),
         Scenario::LongQueues => cluster = scripted::lost_server::wide_cluster(),

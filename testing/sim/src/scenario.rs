@@ -80,6 +80,8 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
         }
         Scenario::ShortOutages => return crate::folder::short_outages::play(&world).await,
         Scenario::ExpiringGoal => return crate::folder::expiring_goal::play(&world).await,
+        Scenario::LoneReader => return distant::read_alone(&world).await,
+        Scenario::SlowReadBack => return distant::read_back_slowly(&world).await,
         Scenario::CopiedBase => return distant::copy_base(&world).await,
         Scenario::FullAtOpen => return distant::open_when_full(&world).await,
         Scenario::NewWay => return surroundings::new_way(&world).await,

@@ -22,14 +22,14 @@ fn a_close_has_committed_on_servers() {
 #[test]
 fn a_close_has_committed_in_a_folder() {
     for scenario in [SegmentsCloses, FlatCloses] {
-        common::holds(scenario, SEEDS, &format!("{WORTH_REACHING}, {IN_FOLDER}"));
+        common::holds(scenario, 2 * SEEDS, &format!("{WORTH_REACHING}, {IN_FOLDER}"));
     }
 }
 
 #[test]
 fn what_is_removed_under_an_open_file_stays_away_and_takes_no_later_close_along() {
     let listed = "closes removed, closes undone by going back, close Err(Conflict), close Ok(())";
-    common::holds(RemovedCloses, 300, listed);
+    common::holds(RemovedCloses, SEEDS, listed);
 }
 
 #[test]

@@ -2,11 +2,14 @@
 
 mod common;
 
+use common::known::Failure;
 use sheaf_net::{InjectedBug, Step};
 use sheaf_sim::Scenario::{self, Flat, FlatUser, LateRestart, Rivals, Segments};
 use sheaf_sim::{Promise, simulate};
 
 const SEEDS: u64 = 4000;
+/// Some injected bugs show in one seed of 500. A search ends at the first, so a high limit costs nothing.
+const SEEDS_TO_SEARCH: u64 = 4 * SEEDS;
 
 /// What the seeds of either format must reach between them, besides a fault at every step.
 const WORTH_REACHING: &str = "\
@@ -71,7 +74,12 @@ fn nor_is_one_that_comes_between_the_last_look_and_the_change() {
 #[test]
 fn a_call_that_cannot_be_recorded_is_refused_in_time_and_on_all_ranks() {
     common::holds(Scenario::Unrecorded, SEEDS, "status Unavailable, status PeerLost");
-    common::catches(Scenario::Unrecorded, SEEDS, InjectedBug::NoRollCall, Promise::SameOutcome);
+    common::catches(
+        Scenario::Unrecorded,
+        SEEDS_TO_SEARCH,
+        InjectedBug::NoRollCall,
+        Promise::SameOutcome,
+    );
 }
 
 #[test]
@@ -87,7 +95,7 @@ fn every_injected_bug_is_caught_by_the_promise_that_it_breaks() {
             _ => (&[Segments, Flat], Promise::Durable),
         };
         for &scenario in scenarios {
-            common::catches(scenario, SEEDS, bug, promise);
+            common::catches(scenario, SEEDS_TO_SEARCH, bug, promise);
         }
     }
 }
@@ -143,6 +151,18 @@ fn saves_go_on_whichever_files_a_stuck_target_holds() {
 #[test]
 fn a_task_of_many_files_gets_past_a_stuck_target() {
     common::holds(Scenario::StuckLongTasks, 300, "revoked");
+}
+
+/// About one seed in five shows it.
+#[test]
+#[should_panic = "known issue"]
+fn one_rank_reads_thousands_of_files_from_a_distant_folder_within_30_s() {
+    common::holds_but_for(Scenario::LoneReader, 60, Failure(Promise::Progress, "a call took"));
+}
+
+#[test]
+fn a_read_back_that_is_only_slow_lets_the_older_checkpoint_expire() {
+    common::holds(Scenario::SlowReadBack, 20, "status Ok");
 }
 
 #[test]

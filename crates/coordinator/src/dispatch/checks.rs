@@ -1,11 +1,11 @@
 //! Asking aggregators how their grants are getting on.
 //!
-//! A grant is asked about only while something hangs on the answer: a race, a refusal, or a late file.
+//! A grant is asked about only while something hangs on the answer: a race, a refusal, a late file or a read-back.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sheaf_core::message::aggregator::GrantStatus;
+use sheaf_core::message::aggregator::{GrantStatus, Task};
 use sheaf_core::plan::Grant;
 use sheaf_core::{Epoch, timeouts};
 
@@ -38,6 +38,10 @@ impl Dispatch<'_, '_> {
                 };
                 grants.extend(self.schedule.running().filter(is_long).take(SAMPLE));
             }
+            let is_long_read_back = |grant: &&Grant| {
+                self.reads_back(**grant) && now >= grant.since + timeouts::overdue_answer(cluster)
+            };
+            grants.extend(self.schedule.running().filter(is_long_read_back).take(SAMPLE));
         }
         grants.extend(self.grants_that_may_have_late_files(now));
         grants.retain(|grant| {
@@ -46,6 +50,10 @@ impl Dispatch<'_, '_> {
             is_new
         });
         grants
+    }
+
+    pub(super) fn reads_back(&self, grant: Grant) -> bool {
+        matches!(*self.tasks[grant.task].task, Task::ReadBack(_))
     }
 
     /// Takes what the aggregator of `grant` has said of it, if anything.
@@ -60,6 +68,9 @@ impl Dispatch<'_, '_> {
             self.withdraw_rivals(rivals);
             if self.schedule.is_pinned(grant.task) {
                 self.attempt.retry.task_moved(ago);
+            }
+            if self.reads_back(grant) {
+                self.attempt.retry.note_reading_back(ago);
             }
         }
         self.restart_if_late(grant, status.late_file);

@@ -270,6 +270,9 @@ impl Dispatch<'_, '_> {
             self.tries.works(grant.aggregator);
             self.failed_by_servers.remove(&grant.task);
             self.attempt.retry.task_done(grant.task);
+            if self.reads_back(grant) {
+                self.attempt.retry.note_reading_back(Duration::ZERO);
+            }
         }
         self.withdraw_rivals(rivals);
         self.results[grant.task] = Some(result.map(|done| self.with_doubts(grant.task, done)));

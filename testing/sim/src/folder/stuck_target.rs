@@ -7,6 +7,7 @@ use sheaf_core::{ByteRange, Checkpoint};
 use sheaf_net::Host;
 
 use super::after_faults::check_after_faults;
+use super::{SMALLEST_STRIPE, distant};
 use crate::Promise;
 use crate::fault_log::Effect;
 use crate::job::{Job, Script};
@@ -21,6 +22,10 @@ const SAVES: u64 = 10;
 pub async fn play(world: &Arc<World>, host: &Host, has_long_tasks: bool) {
     let rng = &world.rng;
     world.start_folder(Caching::default());
+    if has_long_tasks && world.cluster.stripe == SMALLEST_STRIPE {
+        // At the highest latency such calls are late with no fault, which is the scenario `LoneReader`.
+        world.limit_disk_latency(distant::LATENCY / 4);
+    }
     let is_large = has_long_tasks || rng.one_in(8);
     let (ranks, stripes) = match (has_long_tasks, is_large) {
         (true, _) => (12, 512),

@@ -194,6 +194,11 @@ impl World {
         *self.latencies.lock() = (latency, latency);
     }
 
+    pub fn limit_disk_latency(&self, most: Duration) {
+        let (_, of_disks) = &mut *self.latencies.lock();
+        *of_disks = most.min(*of_disks);
+    }
+
     fn site_of(&self, address: &Address) -> Site {
         let address = address.to_string();
         address.split(':').next().and_then(Site::parse).expect("an address names its site")

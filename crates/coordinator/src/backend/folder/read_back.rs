@@ -2,9 +2,11 @@
 //!
 //! A disk may spoil a write and still sync it. A folder has no parity with which to mend that, so the
 //! save fails, and the checkpoint that it would have pushed out stays. An answer that does not come, as
-//! from a stuck storage target, only puts that expiry off.
+//! from a stuck storage target, only puts that expiry off. A read-back that is merely slow goes on to its end,
+//! or no save in a distant folder would ever let the one before it expire.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use sheaf_core::image::{Root, Segment};
@@ -30,7 +32,7 @@ impl OpenSave {
 
 impl InFolder {
     /// Fails unless the manifest at `root` and the `written` segments are whole in the attempt's directory.
-    /// Says whether they could be read in time.
+    /// Says whether they could be read without a long silence.
     pub(super) async fn read_back(
         &self,
         attempt: &mut Attempt<'_>,
@@ -44,15 +46,19 @@ impl InFolder {
         let host = attempt.context.host.clone();
         let retry = attempt.retry.clone();
         let mut read = Box::pin(self.read_all(attempt, save, root, written));
-        loop {
+        retry.note_reading_back(Duration::ZERO);
+        while retry.time_since_reading_back() < patience {
+            let left = patience.saturating_sub(retry.time_since_reading_back());
             let failures = retry.failures();
-            match host.timeout(patience, &mut read).await {
-                Some(read) => return read.map(|()| true).map_err(as_spoilt_write),
-                None if retry.failures() == failures => return Ok(false),
-                // An error is an answer. It either passes, or has the attempt refused.
-                None => {}
+            if let Some(read) = host.timeout(left, &mut read).await {
+                return read.map(|()| true).map_err(as_spoilt_write);
+            }
+            // An error is an answer. It either passes, or has the attempt refused.
+            if retry.failures() != failures {
+                retry.note_reading_back(Duration::ZERO);
             }
         }
+        Ok(false)
     }
 
     async fn read_all(
@@ -73,10 +79,12 @@ impl InFolder {
             unread = &[];
         }
         let dir = save.dir();
+        let retry = attempt.retry.clone();
+        let progress = |_| retry.note_reading_back(Duration::ZERO);
         let read = async || {
-            self.folder.read_back_root(&dir, root).await?;
+            self.folder.read_back_root(&dir, root, &progress).await?;
             let shares = unread.chunks(unread.len().div_ceil(READERS).max(1));
-            let reads = shares.map(|share| self.folder.read_back_segments(&dir, share, &|_| ()));
+            let reads = shares.map(|share| self.folder.read_back_segments(&dir, share, &progress));
             try_join_all(Vec::from_iter(reads)).await.map(drop)
         };
         attempt.retrying(|| unless_overtaken(Some(save), read())).await
