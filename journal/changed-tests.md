@@ -24,6 +24,19 @@ take their calls in order.
 | `a_list_that_means_other_bytes_is_refused` | likewise its unknown type is `int4`, and no longer `bool` | the same |
 | `test_installed.py` | the functions that only the Fortran module calls are declared there, and not in the header | the same |
 
+## With provisional closes and deletes that wait
+
+Their author made these changes, and nobody else has read them yet.
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `Updates` and its two subclasses in `test_path_crashes.py`, `FlatCrashes`, `next_job` in `test_paths.py`, `write` in `test_folder.py`, `close_of_an_unfinished_save_destroys_the_last_one`, `rival_undoes_a_close_in_place`, `pnetcdf_close_beside_a_newer_open_commits_nothing`, `pnetcdf_close_of_one_rank_commits_nothing`, `pnetcdf_close_forgets_its_second_handles_writes`, `half_of_a_failed_close_is_committed_later`, `static_pnetcdf_abort_commits_without_a_pending_write`, `only_hdf5s_bookkeeping_is_excused_at_its_close` | their jobs write a part of a file, and then die, fail, or run beside another. They now set `SHEAF_UPDATES` | the same assertions. `ProvisionalCloses` and `ProvisionalFlatCrashes` kill such a close at each step without the setting |
+| `test_the_closes_of_separate_opens_count_once_for_keep` | its closes at one moment set `SHEAF_UPDATES`. Without that, a late one may commit the same bytes again | the same assertions, for fewer programs |
+| the recorded check | its MPI jobs set `SHEAF_UPDATES=*`, since its judge takes each close for a save | the same assertions. It does not exercise provisional closes |
+| `left_by` in `hdf5_endings.py`, `close_of_a_second_hdf5_id_commits_half_a_save`, `librarys_own_sync_commits_half_a_save`, `only_hdf5s_bookkeeping_is_excused_at_its_close`, `small_integers_pass_for_hdf5s_bookkeeping`, `save_that_stops_before_its_first_value_is_committed` | a restart that is refused for an unfinished file removes that, and must then read the older save | as the rule demands. `job_that_ends_well_loses_its_hdf5_save` demands the refusal |
+| `test_a_close_fails_if_the_checkpoint_that_had_its_writes_is_removed` | its job is killed after a delete, so the checkpoint must now be there | reversed, as the rule demands |
+| `rivals_commit_hides_that_a_deleted_files_link_lacks_writes` | the rival opens the deleted file for writing only, since an open that may read is refused | the same assertions |
+
 ## Weaker, and not justified
 
 **A draft may get `SHEAF_CORRUPT` if any checkpoint of its file was ever damaged** (`has_damage`, in `check/history/directories.rs`). Promise 10: damage
@@ -543,12 +556,24 @@ The model's `Crawl` still has at most two aggregators, where it had three before
 | the simulator's history, and the recorded check's | a partial save over an older base than its job knows may be `CONFLICT`, and must not succeed | likewise |
 | `a_save_is_refused_while_most_servers_are_down_…` in `quorum.rs` | `ls` must fail with four servers of ten, where it had to succeed | a listing names the newest |
 | `a_rack_of_two_goes_on_with_one_server_…` in `quorum.rs` | with one server left, it reads by number, and not the newest | likewise |
+| four tests in `test_promises.py` that destroy two servers of five | two list before the second loss, and then export by number. Two start empty servers before they list | likewise |
 | `replaced_catalog_gives_an_older_checkpoint` | it also asks `ls`, `export` and the mount, and reads by number | stricter |
 | `earlier_builds_cluster_file_sends_bytes_in_the_clear` | it asks for the notice too. Its control sets `trust_network`, and must see the bytes | stricter |
 | the tests that set `encrypt` | they set `trust_network`, or nothing. `checkpoint_bytes_cross_the_network_in_the_clear` lost a control that only set the default | the key has changed |
 | `a_write_that_was_damaged_on_the_way_…` | it runs with and without encryption | stricter |
 | `two_disks_lost_in_turn_lose_unsynced_writes` | between the losses it also goes on when status admits that it cannot tell. It is still expected to fail | status no longer shows zero there |
 | `rot_in_one_members_record_asks_for_a_recovery` | `open.txt` has its new words. It is still expected to fail | the error no longer claims a loss |
+
+## Checks that could not fail
+
+| test | change | verdict |
+| --- | --- | --- |
+| the eight scripts that use `paced_disk.c` or `slow_writes.c` | the fault sees every kind of write, and the script misses if it never fired | stricter |
+| the three scripts on servers that are named for strands | they miss unless a rank that is no leader has dialled a server | stricter |
+| `stuck_target_hangs_the_read_back_of_a_save`, `short_cut_during_the_read_back_fails_a_long_save` | they no longer excuse their only fault | stricter |
+| `partial_save_and_repair_fill_the_disks` | one save in the middle of a slow repair, in place of five tries by chance. The room is the same | it must always show its bug |
+| `restart_of_all_servers_leaves_no_room_for_a_save` | eight servers have synced, where none had. Each has a slow disk of the guide's size, in place of one shared disk | it must always show its bug. The case with none synced, which failed one run in ten and was allowed to, has no script now |
+| the recorded check's limit on a call | with `--long` alone, it adds twice a save's usual time | unchanged without `--long` |
 
 ## With the read-back, encryption and long saves
 
@@ -604,6 +629,7 @@ These have had no second reader. All are in `regressions/stored`.
 | `h5close_commits_half_a_save_that_is_not_taken_back` | now `h5close_commits_half_a_save`, and must hold | its static program keeps its symbols |
 | `late_abort_beside_a_writer_replaces_the_last_save` | must hold | the job's next open must fail, where it had to find the earlier save. A new save must end that |
 | `end_of_a_program_commits_or_discards_…`, `unfinished_hdf5_file_stays_in_sight_…`, `static_pnetcdf_commits_without_a_pending_write` | their static programs keep their symbols | otherwise as strict |
+| `hdf5_cell.py`, for `hdf5_reader_follows_another_job` and `paused_hdf5_reader_reads_old_bytes` | its jobs set `SHEAF_UPDATES` | a provisional close would keep the second job out. The verdicts are unchanged |
 | `late_abort_replaces_the_last_save` | its stripped case has gone | otherwise as strict |
 
 ## With no write without a copy, and lists that fail the open
@@ -633,6 +659,11 @@ These have had no second reader yet.
 | `test_named_files.py`, `patterns_as_typed_protect_nothing` | a stored file's path has a signpost, where it had to be free. The second names `segments` |
 | `neighbour_in_a_list_parts_a_name_with_a_space` | it tells a stored file by its `FILE.sheaf`, since that is now at its path too |
 | `lists_with_spaces_or_semicolons` | it names `segments`, and asks whether the bytes are at the path |
+| `flat_edit_in_place_destroys_the_checkpoint` | it edits as the owner and not as root, at three moments, and the edit must be refused. It includes `flat_edit_that_sets_the_time_back_is_replaced`, which is deleted. **Looser** for root and after `chmod u+w` |
+| `flat_saves_within_a_second_look_alike` | a fault dates all writes alike, so it always shows on the old build. It also deletes the file, and goes back |
+| the scripts of a flat file's mode: `death_within_a_flat_rename_…`, `flat_commit_undoes_…`, `flat_save_undoes_…`, `passing_error_closes_…`, `chmod_within_the_rename_…`, `colleague_who_finishes_…`, `colleagues_copy_…`, `shared_file_changes_its_group_…` | they expect the same mode without the right to write. Where a case only added that right, it changes another |
+| `going_back_passes_only_the_later_images_…` in `mark.rs` | an image counts from its birth, so more of them are refused as the user's |
+| `roots_restart_closes_the_list_of_arrays` | root makes the owner's copy, since root's older image is closed |
 | `static_pnetcdf_cannot_restart` | it names `segments`, and has a case in `flat` too |
 
 ## With [seeds that are drawn anew](fresh-seeds.md)

@@ -17,6 +17,7 @@ mod addresses;
 mod agreement;
 mod background;
 mod datatype;
+mod ending;
 mod error;
 mod external;
 mod ffi;
@@ -26,12 +27,10 @@ mod hub;
 mod layout;
 mod looks;
 mod mpi;
+mod path_writes;
 mod routes;
 mod routing;
 mod settings;
 mod unwind;
 mod user_buffer;
 mod view;
-
-// The installed `libsheaf.so` is linked from this crate's archive, and needs `sheaf_version`.
-use sheaf_version as _;

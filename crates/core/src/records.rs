@@ -23,6 +23,7 @@ use crate::draft::{DraftRecord, Lineage};
 use crate::expiry::Pin;
 use crate::folder::{FilePolicy, Format};
 use crate::image::Root;
+use crate::provisional::{Mark, Save};
 use crate::{
     AttemptId, Call, Checkpoint, Epoch, FileName, Outcome, Report, RunId, ServerId, SheafError,
     Status,
@@ -224,6 +225,10 @@ pub struct KeptCheckpoint {
     pub replaces: u64,
     /// Absent unless a job's draft has committed it.
     pub lineage: Option<Lineage>,
+    /// How far that job had got with its save. Absent unless the close was one of MPI-IO's.
+    pub save: Option<Box<Save>>,
+    /// In a folder it lies beside the description, and is read only where it counts.
+    pub mark: Option<Mark>,
     /// Why it does not expire, if it does not.
     pub pin: Option<Pin>,
 }

@@ -9,6 +9,7 @@ use sheaf_core::folder::{
     Condition, DESCRIPTION, Description, DirMark, FolderOptions, Format, Found, Outline,
     flat_image, object_path,
 };
+use sheaf_core::records::Numbers;
 use sheaf_core::timeouts::{FOLDER_LASTING_ERROR, FOLDER_SLOWEST_LOOK};
 use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status};
 
@@ -91,7 +92,8 @@ impl Folder {
         self.overtake_in(work, holder, why).await
     }
 
-    pub(super) async fn expire_overdue_of(
+    /// Lets the checkpoints expire that one `file` has too many.
+    pub async fn expire_overdue_of(
         &self,
         file: &FileName,
         options: FolderOptions,
@@ -148,6 +150,9 @@ impl Change {
     ) -> Result<Vec<Checkpoint>, SheafError> {
         let Some(newest) = self.checkpoints.newest_in_time().await? else { return Ok(Vec::new()) };
         let mut newest = newest.description?;
+        if newest.checkpoint.is_provisional() {
+            newest.checkpoint.mark = self.folder.mark_of(&newest.checkpoint).await?;
+        }
         let own_keep = newest.policy.keep;
         let numbers = self.checkpoints.numbers().await?;
         // A search goes through all the folder's files in turn, and nearly all of them end here.
@@ -155,6 +160,13 @@ impl Change {
             return Ok(Vec::new());
         }
         let survey = self.checkpoints.survey(options).await?;
+        if survey.pinned != Numbers::default() {
+            // The save that lacks room may be another file's, or a write through MPI-IO, and then names no pin.
+            let file = &self.checkpoints.file;
+            tracing::warn!(
+                "the folder is full, and pinned checkpoints of {file} take room: see `sheaf ls {file}`"
+            );
+        }
         let remembered = newest.policy.after(survey.policy);
         newest.policy = options.policy_for(&self.checkpoints.file, Some(remembered));
         let numbers = without_pinned(numbers, &survey.pinned);

@@ -90,10 +90,18 @@ impl Folder {
     /// Removes the very checkpoint of `file` that a command has `seen`, unless it is the newest. This may be
     /// repeated.
     pub async fn remove_one(&self, file: &FileName, seen: Identity) -> Result<(), SheafError> {
-        let remove = async |change: Change| change.remove_one(seen).await;
-        let removed = self.with_room_to_remove(|| self.try_change_alone(file, &remove)).await;
+        self.change_with_reserve(file, async |change: Change| change.remove_one(seen).await).await
+    }
+
+    /// As [`Self::change_alone`], for `work` that must succeed in a full folder, and may be repeated for that.
+    pub(super) async fn change_with_reserve<F: Future<Output = Result<(), SheafError>>>(
+        &self,
+        file: &FileName,
+        work: impl Fn(Change) -> F,
+    ) -> Result<(), SheafError> {
+        let result = self.with_room_to_remove(|| self.try_change_alone(file, &work)).await;
         self.refill_reserve().await;
-        removed
+        result
     }
 
     /// As [`Self::catch_up`], in the background. A job that leaves [waits](Self::finish_expiries) for it.
@@ -333,6 +341,7 @@ impl Change {
         if let Some(policy) = seen.policy.filter(|it| it.keep > description.policy.keep) {
             self.note_keep(policy.keep).await?;
         }
+        let dated = self.target_stamp().await?.map(|file| file.modified);
         if format == Format::Flat && !self.publish(number, kept.attempt, Commit::Own).await? {
             return Err(self.foreign_target());
         }
@@ -344,7 +353,10 @@ impl Change {
             let images = for_all(newer.clone(), list).await?.concat();
             // Losing the turn stops a removal, but not a mark, and later saves' images must get none.
             let turn_taken = self.folder.stamp(&self.dir()).await?.ok_or_else(turn_lost)?.modified;
-            self.note_going_back(kept, turn_taken).await?;
+            self.note_going_back(kept, turn_taken, dated).await?;
+            if self.fate == Fate::SetAside {
+                self.close_passed_over(&images).await;
+            }
             for_all(images, async |image: String| self.disown_image(&image).await).await?;
         }
         self.remove_in_order(newer.into_iter().rev().collect()).await?;
@@ -432,7 +444,8 @@ impl Change {
         // The file may have been closed to others since that image had its name.
         let restricted = self.folder.files.restrict_like(&image, self.target()).await;
         restricted.map_err(self.folder.cannot("close", &image))?;
-        self.stage_image(&image).await
+        self.folder.make_read_only(&image).await?;
+        self.stage_image_or_copy(kept.number, &image).await
     }
 
     /// Reads all of `kept` against its checksums, since the newer checkpoints may be the only whole ones.

@@ -11,7 +11,8 @@ def outcome(path, first):
     where, store, gate = folder(), folder(), folder() / "gate"
 
     def start(steps):
-        return Mpi("ompio", 2, where, [model, path, gate, *steps.split()], SHEAF_STORE=store, SHEAF_INTERFACE="lo")
+        return Mpi("ompio", 2, where, [model, path, gate, *steps.split()], SHEAF_STORE=store, SHEAF_INTERFACE="lo",
+                   SHEAF_UPDATES="rst")
 
     job = start(f"make {first} 1/self1 1/indep1 1/put1 1/close1 barrier pause")
     reaches(gate)
