@@ -54,7 +54,7 @@ The judge now says so when a late call had no aggregator but one with 1.5 s of d
 | `timed-silent-node` | the save ends 4 s after the cut | fails on every seed, by the read-back's 5 to 9 s |
 | `timed-long-calls` | a save of 120 s of disk time takes 150 s | fails, at 273 to 281 s |
 | `tight-long-calls` | room for the bytes and their parity, and not 4.4% more for indexes and trailers | 2 of 40 seeds got `SHEAF_NO_SPACE`, each after a server was lost late in the save. Those cases now have five times the weight |
-| `stuck-long-tasks` | 300 seeds, none excused, and one rank reads the file back | holds, but for stripes of 64 bytes at the highest latency |
-| `lone-reader` | that corner. Some domains then make 4,129 files, whose manifest alone takes 23 s to read | 6 of 30 seeds are late |
+| `stuck-long-tasks` | 300 seeds, none excused, and one rank reads the file back | holds, but for a job whose cells are ranges of the file, at the highest latency. There 8 of 600 seeds read late. The first guess, that only the smallest stripes do, was wrong |
+| `lone-reader` | that corner. Such a job makes 4,129 files, which one rank reads in 33 to 41 s. With the smallest stripes their manifest takes 23 s more | 6 of 30 seeds are late |
 
 All but the fourth are expected failures, beside their looser twins, which must hold.

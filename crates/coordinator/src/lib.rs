@@ -7,6 +7,8 @@
 //!
 //! To follow a save, read `call`, and then `open`, `planner`, `dispatch`, `durable` and `commit`.
 
+#![recursion_limit = "256"]
+
 mod attempt;
 mod backend;
 mod call;

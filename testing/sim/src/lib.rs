@@ -370,7 +370,7 @@ pub fn simulate(
         Scenario::Lustre | Scenario::NewWay | Scenario::UnmountedFrom => {
             cluster = folder::draw_cluster(&rng, rng.pick(&[Format::Segments, Format::Flat]))
         }
-        Scenario::LoneReader => cluster = folder::distant::cluster(&rng, folder::SMALLEST_STRIPE),
+        Scenario::LoneReader => cluster = folder::distant::cluster(&rng, 64),
         Scenario::SlowReadBack => cluster = folder::distant::cluster(&rng, 256),
         Scenario::Wide => world::widen(&mut cluster, &rng),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&rng),

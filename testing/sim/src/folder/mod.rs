@@ -51,8 +51,6 @@ const SUCCESSOR: usize = 6;
 const REMOVER: usize = 7;
 const ONLOOKER: usize = 8;
 
-pub const SMALLEST_STRIPE: u64 = 64;
-
 /// The settings of jobs that save to a folder in `format`.
 pub fn draw_cluster(rng: &SharedRng, format: Format) -> Cluster {
     cluster_that_keeps(rng, format, rng.within(1..=3) as u32)
@@ -60,7 +58,7 @@ pub fn draw_cluster(rng: &SharedRng, format: Format) -> Cluster {
 
 pub fn cluster_that_keeps(rng: &SharedRng, format: Format, keep: u32) -> Cluster {
     let options = FolderOptions { format, keep: NonZero::new(keep), ..FolderOptions::default() };
-    Cluster { keep, stripe: SMALLEST_STRIPE << rng.below(5), ..Cluster::of_folder(options) }
+    Cluster { keep, stripe: 64 << rng.below(5), ..Cluster::of_folder(options) }
 }
 
 pub async fn drive(world: Arc<World>, host: Host) {

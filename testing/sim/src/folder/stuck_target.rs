@@ -1,13 +1,14 @@
 //! A storage target stops between two saves, with any of the folder's files on it, and gets some of all new ones.
 //! Saves that inherit nothing must go on succeeding, and checkpoints must go on expiring.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use sheaf_core::{ByteRange, Checkpoint};
 use sheaf_net::Host;
 
 use super::after_faults::check_after_faults;
-use super::{SMALLEST_STRIPE, distant};
+use super::distant;
 use crate::Promise;
 use crate::fault_log::Effect;
 use crate::job::{Job, Script};
@@ -22,10 +23,6 @@ const SAVES: u64 = 10;
 pub async fn play(world: &Arc<World>, host: &Host, has_long_tasks: bool) {
     let rng = &world.rng;
     world.start_folder(Caching::default());
-    if has_long_tasks && world.cluster.stripe == SMALLEST_STRIPE {
-        // At the highest latency such calls are late with no fault, which is the scenario `LoneReader`.
-        world.limit_disk_latency(distant::LATENCY / 4);
-    }
     let is_large = has_long_tasks || rng.one_in(8);
     let (ranks, stripes) = match (has_long_tasks, is_large) {
         (true, _) => (12, 512),
@@ -40,12 +37,20 @@ pub async fn play(world: &Arc<World>, host: &Host, has_long_tasks: bool) {
         let layout = (0..ranks).map(|rank| vec![ByteRange::at(rank * share, share)]).collect();
         Plan { layout, ..Plan::whole(rng, &file, verb, file.limit) }
     };
+    let start = |lane, numbers: RangeInclusive<u64>| {
+        let job = Job::start(world, lane, Script::Fixed(numbers.map(save).collect()));
+        if has_long_tasks && job.has_ranges_for_cells() {
+            // It writes 4,000 files. At the highest latency those are read late with no fault, as in `LoneReader`.
+            world.limit_disk_latency(distant::LATENCY / 4);
+        }
+        job
+    };
     // A job that has not saved the checkpoint before goes by the mark of its directory.
     let first = if rng.one_in(2) { 1 } else { HEALTHY_SAVES + 1 };
     if first > 1 {
-        Job::start(world, 0, Script::Fixed((1..first).map(save).collect())).ended().await;
+        start(0, 1..=HEALTHY_SAVES).ended().await;
     }
-    let job = Job::start(world, 1, Script::Fixed((first..=SAVES).map(save).collect()));
+    let job = start(1, first..=SAVES);
     if first == 1 {
         world.triggers.wait_for(Trigger::Success, HEALTHY_SAVES - 1).await;
         // This job needs no mark, and its file system may keep none.
