@@ -128,6 +128,7 @@ Older entries use words that the code has since dropped:
 | [background](background.md) | A save in the background is the ordinary call, on a thread |
 | [mpiio](mpiio.md) | An open file is a hidden draft, which the close commits |
 | [mpiio-small-calls](mpiio-small-calls.md) | Each rank gathers its writes and stores its own segments, so a write is not a commit |
+| [provisional-closes](provisional-closes.md) | A close that leaves old bytes, a delete and an unfinished file all wait for the job to end well |
 | [mpiio-closes](mpiio-closes.md) | Every close commits, by joining its own draft a second time; the engine leaves the binding |
 | [mpiio-rules](mpiio-rules.md) | A thread in rank 0 serves the shared pointer, atomic mode and nonblocking collectives |
 | [ordinary-paths](ordinary-paths.md) | With `SHEAF_PATHS`, MPI itself writes a draft, which the close renames |
@@ -139,7 +140,7 @@ Older entries use words that the code has since dropped:
 | [job-names](job-names.md) | A job's name is random, and agreed through MPI with no collective call that could hang |
 | [srun](srun.md) | Under `srun` the step names the job, and the order of launchers is fixed, not read from ancestors |
 | [should-stop](should-stop.md) | Ranks agree on stopping by a poll that no catalog records |
-| [versions](versions.md) | A version has the commit and a digest of the sources, and only the topmost crates know it |
+| [versions](versions.md) | A version has the commit and a digest of the sources, and changes only with those sources |
 | [mount](mount.md) | `sheaf mount` reads ahead in blocks, and each open file holds its checkpoint |
 | [local-cluster](local-cluster.md) | `sheaf up` has no supervisor, and keeps all that it knows in the cluster's folder |
 | [installing](installing.md) | The library is linked again for its SONAME, and the wheel has the command |

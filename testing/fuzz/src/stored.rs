@@ -243,6 +243,8 @@ pub fn records(choices: &mut Choices) {
                 arrays: Default::default(),
                 replaces: 0,
                 lineage: None,
+                save: None,
+                mark: None,
                 pin: None,
             };
             let apply = |file: &mut File, _keep| {

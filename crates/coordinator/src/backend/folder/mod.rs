@@ -24,6 +24,7 @@ use sheaf_core::expiry::Pin;
 use sheaf_core::folder::{CHECKPOINTS_SUFFIX, Found, SET_ASIDE};
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::message::job::RollCall;
+use sheaf_core::provisional;
 use sheaf_core::records::{File, Identity, KeptCheckpoint, Numbers, Purpose, RunOutcomes};
 use sheaf_core::{
     AttemptId, Call, Checkpoint, Epoch, FileName, ObjectId, Outcome, RunId, SheafError, Status,
@@ -89,6 +90,8 @@ struct OpenSave {
     replaces: u64,
     /// See [`KeptCheckpoint::lineage`].
     lineage: Option<Lineage>,
+    /// See [`KeptCheckpoint::save`].
+    progress: Option<Box<provisional::Save>>,
     /// Whether some of it could not be [read back](read_back) in time.
     is_unread: bool,
     /// The checkpoints that were found pinned when it was opened.
