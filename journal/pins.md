@@ -43,7 +43,15 @@ In a folder, each description lists the numbers that its save found pinned, as s
 | --- | ---: | ---: | ---: |
 | calls | 376 | 362 | 362 |
 
-What still grows is the length of five listings of `FILE.sheaf` in each save, by the count in the code. One of 5,000 names took 1.8 ms of processor time on ext4. The whole save was not timed on an optimised build.
+What still grows is the length of five listings of `FILE.sheaf` in each save, by the count in the code. One of 5,000 names took 1.8 ms of processor time on ext4.
+These are medians of 40 saves of 4 KiB by one rank, in three alternating rounds of an optimised build, on a machine with a load above 100. On ext4 the pinned ones were copies.
+
+| | ms with 2 pinned | ms with 5,000 | ratios |
+| --- | --- | --- | --- |
+| tmpfs | 8.6, 7.6, 7.2 | 25.2, 21.1, 23.7 | 2.9, 2.8, 3.3 |
+| ext4 | 34.4, 41.8, 37.0 | 51.9, 48.2, 51.2 | 1.5, 1.2, 1.4 |
+
+So 5,000 pins add about 15 ms to a save.
 A cache of the listing would rest on a directory's times, which are whole seconds on Lustre, and the listing decides whether a save has lost its base. Moving pinned checkpoints to another directory would break `FILE.sheaf/N/`.
 
 On servers the number of requests is constant, but each save rewrites the file's whole record, at 192 bytes a checkpoint with six servers. These are medians of 380 small saves by 5ba9d2ef, whose record with a large
