@@ -5,10 +5,11 @@ That build and the changes named here were steps on the way to 2622b70, and are 
 Most of the folder's checks were then [made strict again](folder-directories.md), and the end of [review 7](review-7.md) says which. The disks of `crawling` still
 take their calls in order.
 
-## Fills
+## Fills, and what Python takes
 
 | test | change | verdict |
 | --- | --- | --- |
+| `mistakes.py` | a view with gaps and the other byte order are no longer mistakes. `test_python.py` saves and loads both | another rule |
 | the surveys of `inventory_tests.rs` | ranks no longer write the gaps, and survey one array only to name a missing cell. The tests ask that every cell be held or in exactly one gap, of one array and not two. `components.rs`, which checks the filled cells, is unchanged | the same claim, of what is left |
 
 ## Fortran's copies
@@ -19,7 +20,22 @@ take their calls in order.
 | `moving` in `interface.f90` | likewise for a variable that `add_fields` frees, and for a local one. A layout that was kept from an earlier call is refused in other words | another rule |
 | `every_type` and `metadata` in `interface.f90` | each added one static variable under two names, which is now refused. The second name has a variable of its own | the same checks |
 | `components` in `interface.f90` | `cells(2:2)%q` has one cell, and flang takes it for contiguous. gfortran must still refuse it, and other compilers `cells(2:3)%q` | the same under gfortran |
+| `mistakes.py` | `float16` can now be saved, so the type that is refused is `float128` | the same |
+| `a_list_that_means_other_bytes_is_refused` | likewise its unknown type is `int4`, and no longer `bool` | the same |
 | `test_installed.py` | the functions that only the Fortran module calls are declared there, and not in the header | the same |
+
+## With provisional closes and deletes that wait
+
+Their author made these changes, and nobody else has read them yet.
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `Updates` and its two subclasses in `test_path_crashes.py`, `FlatCrashes`, `next_job` in `test_paths.py`, `write` in `test_folder.py`, `close_of_an_unfinished_save_destroys_the_last_one`, `rival_undoes_a_close_in_place`, `pnetcdf_close_beside_a_newer_open_commits_nothing`, `pnetcdf_close_of_one_rank_commits_nothing`, `pnetcdf_close_forgets_its_second_handles_writes`, `half_of_a_failed_close_is_committed_later`, `static_pnetcdf_abort_commits_without_a_pending_write`, `only_hdf5s_bookkeeping_is_excused_at_its_close` | their jobs write a part of a file, and then die, fail, or run beside another. They now set `SHEAF_UPDATES` | the same assertions. `ProvisionalCloses` and `ProvisionalFlatCrashes` kill such a close at each step without the setting |
+| `test_the_closes_of_separate_opens_count_once_for_keep` | its closes at one moment set `SHEAF_UPDATES`. Without that, a late one may commit the same bytes again | the same assertions, for fewer programs |
+| the recorded check | its MPI jobs set `SHEAF_UPDATES=*`, since its judge takes each close for a save | the same assertions. It does not exercise provisional closes |
+| `left_by` in `hdf5_endings.py`, `close_of_a_second_hdf5_id_commits_half_a_save`, `librarys_own_sync_commits_half_a_save`, `only_hdf5s_bookkeeping_is_excused_at_its_close`, `small_integers_pass_for_hdf5s_bookkeeping`, `save_that_stops_before_its_first_value_is_committed` | a restart that is refused for an unfinished file removes that, and must then read the older save | as the rule demands. `job_that_ends_well_loses_its_hdf5_save` demands the refusal |
+| `test_a_close_fails_if_the_checkpoint_that_had_its_writes_is_removed` | its job is killed after a delete, so the checkpoint must now be there | reversed, as the rule demands |
+| `rivals_commit_hides_that_a_deleted_files_link_lacks_writes` | the rival opens the deleted file for writing only, since an open that may read is refused | the same assertions |
 
 ## Weaker, and not justified
 
@@ -502,6 +518,18 @@ Of 24 rows of [one-checker.md](one-checker.md) that were compared with the delet
 
 The model's `Crawl` still has at most two aggregators, where it had three before 95018377.
 
+## With a fixed order of launchers
+
+[Ancestors no longer give the order](srun.md#the-order-of-launchers), and what cannot be told without them is refused.
+
+| test | change |
+| --- | --- |
+| `interfaces/srun_within_another_launcher_gets_its_numbers` | `srun` within another launcher is `INVALID`, and was a job of its own |
+| `interfaces/numbered_processes_each_become_a_job_of_one` | `mpiexec` within `sheaf run`, and `mpiexec -n 1` within a step of two tasks, are `INVALID`. A new case keeps the latter alone in a step's shell |
+| `interfaces/hidden_srun_within_another_launcher_gets_its_numbers` | MPICH's two ranks in task 0 of one step now join, as they do in `mpich_in_the_shell_of_a_step_is_refused`, which has the same variables. A new case refuses them in two steps |
+| the tests of `launcher/nesting.rs` | are in `precedence.rs`, with the new rules. The refusal of a `SHEAF_RANK` that a launcher's processes inherit has gone |
+| `settings.rs` | a `RANK` and `WORLD_SIZE` beside Slurm's numbers must equal them. `sheaf run` within a step has its note of that step |
+
 ## Tests that follow a fix
 
 | test | change | verdict of the second reader |
@@ -601,7 +629,26 @@ These have had no second reader. All are in `regressions/stored`.
 | `h5close_commits_half_a_save_that_is_not_taken_back` | now `h5close_commits_half_a_save`, and must hold | its static program keeps its symbols |
 | `late_abort_beside_a_writer_replaces_the_last_save` | must hold | the job's next open must fail, where it had to find the earlier save. A new save must end that |
 | `end_of_a_program_commits_or_discards_…`, `unfinished_hdf5_file_stays_in_sight_…`, `static_pnetcdf_commits_without_a_pending_write` | their static programs keep their symbols | otherwise as strict |
+| `hdf5_cell.py`, for `hdf5_reader_follows_another_job` and `paused_hdf5_reader_reads_old_bytes` | its jobs set `SHEAF_UPDATES` | a provisional close would keep the second job out. The verdicts are unchanged |
 | `late_abort_replaces_the_last_save` | its stripped case has gone | otherwise as strict |
+
+## With no write without a copy, and lists that fail the open
+
+These have had no second reader.
+
+| test | change | why |
+| --- | --- | --- |
+| `copy_takes_the_room_of_a_file_that_is_left_to_mpi` | now `full_disk_empties_the_copy_of_a_file_that_is_left_to_mpi` | **reversed**: the save must fail and the copy stay, where the save had to succeed |
+| `crash_of_a_file_that_is_left_to_mpi_goes_untold` | its two full disks have moved to `file_is_written_without_room_for_its_copy` | **reversed**: those saves must be refused |
+| `full_disk_fails_a_save_that_is_left_to_mpi` | the disk has room for the copy, and fills after the first write | without the copy the save is refused |
+| `dead_draft_fails_each_restart` | the one restart that has no room for two versions must give `MPI_ERR_NO_SPACE` | the other three are as strict |
+| `former_member_writes_into_a_private_file`, `stranger_passes_for_a_job_that_runs_as_nobody` | beside another user's `sheaf-incomplete` the open is refused, where the file had to be written | what the stranger must not reach is unchanged |
+| `close_during_a_copy_is_lost`, `draft_takes_a_file_that_was_left_to_mpi`, three tests of notices and handles in `test_paths.py` | NFS or a long name leaves the handle to MPI, where a file named `sheaf-incomplete` did | that obstacle now fails the open, which a new test demands |
+| `crash_tears_a_file_in_a_closed_directory`, `crash_of_a_job_without_any_name_tears_the_file` | must hold, and the first demands the message | stricter |
+| `save_fails_without_room_for_two_versions`, in `open.txt` | its error must be `MPI_ERR_NO_SPACE` | stricter |
+| `hdf5_with_subfiles_cannot_restart_after_a_close` | its saves must be refused | **reversed**, and not run, for lack of such an HDF5 |
+| `lists_with_spaces_or_semicolons`, `patterns_as_typed_protect_nothing`, the unit test of spaces in `routes.rs` | a refusal is due in place of each of the two warnings | stricter |
+| `neighbour_in_a_list_parts_a_name_with_a_space` | its space has a backslash | without one, the open is refused |
 
 ## With signposts and read-only flat files
 
@@ -612,6 +659,11 @@ These have had no second reader yet.
 | `test_named_files.py`, `patterns_as_typed_protect_nothing` | a stored file's path has a signpost, where it had to be free. The second names `segments` |
 | `neighbour_in_a_list_parts_a_name_with_a_space` | it tells a stored file by its `FILE.sheaf`, since that is now at its path too |
 | `lists_with_spaces_or_semicolons` | it names `segments`, and asks whether the bytes are at the path |
+| `flat_edit_in_place_destroys_the_checkpoint` | it edits as the owner and not as root, at three moments, and the edit must be refused. It includes `flat_edit_that_sets_the_time_back_is_replaced`, which is deleted. **Looser** for root and after `chmod u+w` |
+| `flat_saves_within_a_second_look_alike` | a fault dates all writes alike, so it always shows on the old build. It also deletes the file, and goes back |
+| the scripts of a flat file's mode: `death_within_a_flat_rename_…`, `flat_commit_undoes_…`, `flat_save_undoes_…`, `passing_error_closes_…`, `chmod_within_the_rename_…`, `colleague_who_finishes_…`, `colleagues_copy_…`, `shared_file_changes_its_group_…` | they expect the same mode without the right to write. Where a case only added that right, it changes another |
+| `going_back_passes_only_the_later_images_…` in `mark.rs` | an image counts from its birth, so more of them are refused as the user's |
+| `roots_restart_closes_the_list_of_arrays` | root makes the owner's copy, since root's older image is closed |
 | `static_pnetcdf_cannot_restart` | it names `segments`, and has a case in `flat` too |
 
 ## With late aborts, error handlers and static Fortran variables

@@ -7,6 +7,7 @@ import pickle
 import sys
 import tracemalloc
 import weakref
+from pathlib import Path
 from unittest import mock
 
 import h5py
@@ -34,6 +35,33 @@ class Python(ClusterTest):
         assert_array_equal(
             sheaf.load("pond")["height"], 2.0 * np.indices((60, 100))[0], strict=True
         )
+
+    def test_a_job_looks_after_its_own_restart(self):
+        layout = {"t": np.zeros(6)[::2]}
+        self.assertEqual((self.job.resume("f", layout), self.job.checkpoints("f")), (0, []))
+        for step in range(1, 5):
+            self.job.save("f", step, {"t": np.full(3, float(step))})
+            if step == 1:
+                self.job.pin("f", 1)
+        self.assertEqual(self.job.checkpoints("f"), [1, 3, 4])
+        self.assertEqual((self.job.resume("f", layout), layout["t"][0]), (4, 4.0))
+        with self.assertRaisesRegex(sheaf.Invalid, "rank 0"):
+            self.job.resume("f", {"t": "no array"})
+        self.job.go_back("f", 1)
+        self.job.unpin("f", 1)
+        cell = np.zeros(1)
+        self.assertEqual((self.job.resume_pieces("f", [(8, 8)], cell), cell[0]), (1, 1.0))
+
+    def test_should_stop_gives_the_flag_and_refuses_one_that_is_neither_true_nor_false(self):
+        self.assertEqual([self.job.should_stop(), self.job.should_stop(np.True_)], [False, True])
+        with self.assertRaisesRegex(sheaf.Invalid, "rank 0: The truth value"):
+            self.job.should_stop(np.ones(2))
+        self.assertFalse(self.job.should_stop())
+
+    def test_the_package_has_the_version_of_the_command(self):
+        # They may have been compiled at different commits of the same sources.
+        digest = sheaf.__version__[-8:]
+        self.assertRegex(self.succeeds("sheaf --version"), rf"^sheaf .*[+.]{digest}\n$")
 
     def test_arrays_come_back_as_they_were(self):
         arrays = {type: np.arange(24).astype(type).reshape(2, 3, 4) for type in TYPES}
@@ -93,6 +121,35 @@ class Python(ClusterTest):
             other = sheaf.Map([8, 11, -3, 8], owned=1)
             self.job.load_into("f", {"t": sheaf.Block(back, whole.shape, map=other, axis=(-2, -1), order=order)})
             assert_equal(back, [[row[8], -9, -1, row[8]] for row in columns])
+
+    def test_views_scalars_the_other_byte_order_and_dlpack_are_saved_and_loaded(self):
+        class Foreign:
+            def __init__(self, cells):
+                self.__dlpack__, self.__dlpack_device__ = cells.__dlpack__, cells.__dlpack_device__
+
+        whole = np.arange(24.0).reshape(4, 6)
+        saved = {"view": whole[::-1, ::2], "big": whole.astype(">i4"), "step": 7, "time": 0.5, "broad": np.broadcast_to(1.0, (2, 2))}
+        self.job.save("f", 1, saved | {"foreign": Foreign(whole)})
+        assert_equal(sheaf.load("f"), saved | {"foreign": whole})
+        room, big, foreign = np.full((4, 6), -1.0), np.zeros((4, 6), ">i4"), np.zeros((4, 6))
+        self.job.load_into("f", {"view": room[:, 1::2], "big": big, "foreign": Foreign(foreign)})
+        assert_equal([room[:, 1::2], room[:, ::2], big, foreign], [saved["view"], -1, whole, whole])
+        for name in "step", "broad":
+            self.assertRaisesRegex(sheaf.Invalid, "read-only", self.job.load_into, "f", {name: saved[name]})
+
+    def test_a_load_into_views_leaves_a_halo_alone_that_is_another_blocks_cells(self):
+        whole, room = np.arange(12.0).reshape(2, 6), np.zeros((2, 6))
+        self.job.save("f", 1, {"a": whole})
+        west = sheaf.Block(room[:, :4], (2, 6), (0, 0), halo=[(0, 0), (0, 1)])
+        east = sheaf.Block(room[:, 2:], (2, 6), (0, 3), halo=[(0, 0), (1, 0)])
+        self.job.load_into("f", {"a": [west, east]})
+        assert_equal(room, whole)
+
+    def test_a_path_serves_as_a_name(self):
+        name, cells = Path("run") / "f", np.zeros(2)
+        sheaf.save(name, 1, {"a": np.ones(2)})
+        self.assertEqual((self.job.resume(name, {"a": cells}), self.job.checkpoints("run/f")), (1, [1]))
+        assert_equal([cells, sheaf.load(name)["a"]], np.ones((2, 2)))
 
     def test_a_mistake_in_a_map_is_named(self):
         for words, ids, more in [

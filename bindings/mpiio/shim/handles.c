@@ -187,11 +187,10 @@ void route_alone(const char *path, struct route *route) {
     if (route->kind == LEFT_TO_MPI) find_twin(tally_of(path), route, NULL);
     /* The job may have it open by another path, or on other ranks. */
     if (route->kind == LEFT_TO_MPI && path_is_open(path, own_job_name)) route->kind = ORDINARY;
-    route_around_subfiling(path, route);
 }
 
 struct route route_together(MPI_Comm comm, const char *path) {
-    struct route route = {LEFT_TO_MPI, ""};
+    struct route route = {.kind = LEFT_TO_MPI};
     if (!path || !is_intracommunicator(comm)) return route;
     int rank;
     PMPI_Comm_rank(comm, &rank);
@@ -258,9 +257,8 @@ static bool admit_in_session(const char *path) {
     struct route route;
     find_route(path, &route);
     if (route.kind == ORDINARY || route.kind == STORED)
-        fprintf(stderr, "sheaf: %s %s: the program has not called MPI_Init. Call that too, if it uses sessions\n", path,
-                route.kind == STORED ? "cannot be used" : "is left to MPI, and a crash may leave half of it");
-    return route.kind == LEFT_TO_MPI || route.kind == ORDINARY;
+        fprintf(stderr, "sheaf: %s cannot be used: the program has not called MPI_Init. Call that too, if it uses sessions\n", path);
+    return route.kind == LEFT_TO_MPI;
 }
 
 static int open_in_session(MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI_File *handle) {
@@ -387,7 +385,7 @@ EXPORT(File_close, (MPI_File *handle)) {
     enum hdf5_close hdf5_close = is_open(file) ? judge_hdf5_close(file) : FINISHED;
     bool is_refused = is_open(file) && is_refused_by_hdf5(file);
     set_link(file->handle, &file->next);
-    file->is_unfinished = hdf5_close != FINISHED;
+    file->is_unfinished = file->passes_for_saved = hdf5_close != FINISHED;
     enum abort by_pnetcdf = is_open(file) ? judge_pnetcdf_abort(file) : NO_ABORT;
     enum abort by_netcdf = is_open(file) ? judge_netcdf_abort(file) : NO_ABORT;
     file->is_aborted = by_pnetcdf == EARLY_ABORT || by_netcdf == EARLY_ABORT || is_refused;

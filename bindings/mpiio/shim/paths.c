@@ -30,7 +30,7 @@ struct native_open {
 /* OMPIO copies a path into a buffer of this size, and adds to it. The program's own path does not
  * show that a draft's is safe, since it may be a short link to a long one. */
 #ifdef OPEN_MPI
-enum { LONGEST_PATH = 255, ROOM_FOR_MPI = 32 };
+enum { LONGEST_PATH = 255, ROOM_FOR_MPI = 32, NEEDS_SHORT_PATH = true };
 
 static bool is_too_long(const struct native_open *it, const char *draft) {
     int overruns = strlen(it->path) < LONGEST_PATH && strlen(draft) + ROOM_FOR_MPI > LONGEST_PATH;
@@ -38,6 +38,7 @@ static bool is_too_long(const struct native_open *it, const char *draft) {
     return overruns;
 }
 #else
+enum { NEEDS_SHORT_PATH = false };
 #define is_too_long(it, draft) false
 #endif
 
@@ -123,6 +124,15 @@ static int open_same_version(struct file *file, MPI_Comm comm, const char *path,
     return native.code;
 }
 
+/* An open that may create the file is a save's if it cannot read, or if it is a library's that begins afresh. */
+static bool may_restart(const struct file *file, int mode, enum clobber clobber) {
+    /* PnetCDF's second handle belongs to an open that has been let through. */
+    if (file->is_for_independent_mode) return false;
+    if (!(mode & MPI_MODE_CREATE)) return !(mode & MPI_MODE_WRONLY) && clobber == NO_CLOBBER;
+    if (mode & (MPI_MODE_WRONLY | MPI_MODE_EXCL) || file->is_created_by_pnetcdf) return false;
+    return !(file->may_be_hdf5 && find_caller(file->opener, contains_hdf5));
+}
+
 int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
               enum clobber clobber) {
     struct comm ranks = ranks_of(comm);
@@ -141,6 +151,9 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         .deletes = file->mode & MPI_MODE_DELETE_ON_CLOSE,
         .is_written_by_mpi = is_written,
         .is_opened_again = file->is_main_handle,
+        .is_update = file->route.is_update,
+        .may_restart = may_restart(file, mode, clobber),
+        .needs_short_path = NEEDS_SHORT_PATH,
         .clobber = clobber,
     };
     if (!request.writes) info = without_deferred_open(info);
@@ -198,13 +211,19 @@ bool tells_of_failure(int code) {
     return class == MPI_ERR_NO_SPACE || class == MPI_ERR_QUOTA || (class == MPI_ERR_IO && number != 0);
 }
 
+int or_no_space(const struct file *file, int code) {
+    int class = MPI_SUCCESS;
+    if (code != MPI_SUCCESS && file->watch.has_lacked_room) PMPI_Error_class(code, &class);
+    return class == MPI_ERR_IO ? MPI_ERR_NO_SPACE : code;
+}
+
 int after_change(struct file *file, int code) {
     being_changed = NULL;
     bool has_failed = tells_of_failure(code) || file->watch.has_failed;
     int number = errno;
     path_after(file->path, code != MPI_SUCCESS, has_failed);
     errno = number;
-    return code;
+    return has_failed ? or_no_space(file, code) : code;
 }
 
 /* Open MPI's ROMIO makes a nonblocking write at once, cuts its length to an int, and puts the whole
@@ -271,9 +290,12 @@ static int end_path(struct file *file, enum ending ending) {
     bool has_committed = false, is_in_place = false, is_left_torn = false;
     end_watch(&file->watch);
     path_free_alarm(file->watch.alarm);
+    path_free_view(file->view.layout);
+    if (file->passes_for_saved) path_leave_unfinished(file->path);
     /* A program that has not waited for a nonblocking write may have closed the file under it. */
     bool is_unfinished = file->watch.running > 0 || file->watch.untold > 0;
     path_after(file->path, false, file->watch.has_failed || is_unfinished);
+    if (file->watch.has_lacked_room) path_note_lack_of_room(file->path);
     int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed, &is_in_place, &is_left_torn));
     if (is_left_torn) set_given_up(file->identity, true);
     file->path = NULL;
@@ -335,12 +357,17 @@ static pid_t finalized_process;
 
 static void remove_replaced(int status, void *unused __attribute__((unused))) {
     /* A child that was forked since has this handler too. */
-    if (status == 0 && getpid() == finalized_process) path_exit_with_success();
+    if (status != 0 || getpid() != finalized_process) return;
+    ending_with_success();
+    path_exit_with_success();
 }
 
 void remove_replaced_at_exit(void) {
     /* Unless all ranks are known to have loaded this library, a collective call could hang. */
-    if (do_all_ranks_finalize_here()) path_finalize(ranks_of(MPI_COMM_WORLD));
+    if (do_all_ranks_finalize_here()) {
+        path_finalize(ranks_of(MPI_COMM_WORLD));
+        ending_prepare(ranks_of(MPI_COMM_WORLD));
+    }
     if (is_aborting) return;
     finalized_process = getpid();
     on_exit(remove_replaced, NULL);
@@ -348,6 +375,7 @@ void remove_replaced_at_exit(void) {
 
 int delete_path(const char *path, MPI_Info info) {
     bool had_draft = false;
+    expect_old_versions();
     int class = mpi_class(path_delete(path, job_name(MPI_COMM_SELF), &had_draft));
     if (class != MPI_SUCCESS) return fail_without_file(class);
     return had_draft ? MPI_SUCCESS : NATIVE_FILE(delete, (path, info));

@@ -60,6 +60,7 @@ static int open_core(struct file *file, const char *name, bool is_a_copy, enum c
     struct comm comm = {MPI_Comm_c2f(file->comm), rank, size};
     struct mode mode = read_mode(file->mode, clobber);
     mode.job = file->job;
+    mode.is_update = file->route.is_update;
     mode.is_whole_job = on_all_ranks(file->comm, is_whole_job(file->comm));
     /* HDF5 may be behind a profiler, or be linked into a program that also opens files by itself. If such an
      * open is taken for HDF5's, that only costs time and room. */
@@ -107,7 +108,7 @@ static void free_handles(struct file *file, bool has_committed) {
 int close_stored(struct file *file, bool is_one_of_several) {
     bool has_committed = false;
     int outcome = file->is_aborted      ? core_abort(file->core)
-                  : file->is_unfinished ? core_close_unfinished(file->core)
+                  : file->is_unfinished ? core_close_unfinished(file->core, file->passes_for_saved)
                                         : core_close(file->core, is_one_of_several, &has_committed);
     free_handles(file, has_committed);
     return conclude_and_close(file->handle, mpi_class(outcome));

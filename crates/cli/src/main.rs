@@ -3,6 +3,7 @@
 // Those macros panic if nobody is reading. `show` has functions that do not.
 #![warn(clippy::print_stdout, clippy::print_stderr)]
 
+mod accept;
 mod array_list;
 mod demo;
 mod export;
@@ -60,7 +61,7 @@ Environment:
 
 /// Durable, all-or-nothing checkpoints for parallel jobs.
 #[derive(Parser)]
-#[command(name = "sheaf", version, after_help = AFTER_HELP)]
+#[command(name = "sheaf", version = sheaf::VERSION, after_help = AFTER_HELP)]
 struct Sheaf {
     #[command(subcommand)]
     command: Command,
@@ -76,6 +77,7 @@ enum Command {
     Top(top::Args),
     Ls(files::ListArgs),
     Rm(files::Remove),
+    Accept(accept::Args),
     /// Keep a checkpoint until it is unpinned or removed
     ///
     /// It then neither expires nor counts as one of those that are kept, and nobody can go back past it.
@@ -117,6 +119,7 @@ impl Command {
             Self::Top(args) => args.run(),
             Self::Ls(args) => args.run(),
             Self::Rm(args) => args.run(),
+            Self::Accept(args) => args.run(),
             Self::Pin(args) => args.run(Some(Pin::ByHand)),
             Self::Unpin(args) => args.run(None),
             Self::Verify(args) => args.run(),

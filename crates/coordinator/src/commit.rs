@@ -46,6 +46,8 @@ impl Attempt<'_> {
             arrays: Default::default(),
             replaces: 0,
             lineage: None,
+            save: None,
+            mark: None,
             pin: None,
         };
         let report = self.context.backend.commit(self, file, base, new).await?;

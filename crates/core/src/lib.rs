@@ -38,6 +38,7 @@ pub mod open_file;
 pub mod overlap;
 pub mod placement;
 pub mod plan;
+pub mod provisional;
 pub mod quorum;
 mod range;
 pub mod reclaim;

@@ -9,6 +9,7 @@ use sheaf_core::folder::{
     Condition, DESCRIPTION, Description, DirMark, FolderOptions, Format, Found, Outline,
     flat_image, object_path,
 };
+use sheaf_core::records::Numbers;
 use sheaf_core::timeouts::{FOLDER_LASTING_ERROR, FOLDER_SLOWEST_LOOK};
 use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status};
 
@@ -26,7 +27,8 @@ fn is_worth_repeating(error: &SheafError) -> bool {
 }
 
 impl Folder {
-    /// Does what the last commit of each file has left undone, for a job with these `options`.
+    /// Does what the last commit of each file has left undone, for a job with these `options` that has found
+    /// no room. It also frees what has been set aside.
     pub async fn expire_overdue(&self, options: FolderOptions) {
         let folder = self.clone();
         // In the background, since a change that is dropped halfway would keep its turn.
@@ -42,6 +44,13 @@ impl Folder {
             let files = folder.file_names().await?.names;
             let all_work = Vec::from_iter(files.iter().map(Work::of));
             let mut has_failed = for_all(all_work, fails).await?.contains(&true);
+            let free = async |file: FileName| {
+                if let Err(why) = folder.checkpoints(&file)?.free_set_aside().await {
+                    tracing::info!("what was set aside of {file} cannot be freed: {why}");
+                }
+                Ok(())
+            };
+            for_all(files.clone(), free).await?;
             // The descriptions that are stuck are waited for side by side here, and not one by one below.
             let ask = async |file: FileName| {
                 Ok(folder.checkpoints(&file)?.newest_in_time().await.is_ok())
@@ -83,7 +92,8 @@ impl Folder {
         self.overtake_in(work, holder, why).await
     }
 
-    pub(super) async fn expire_overdue_of(
+    /// Lets the checkpoints expire that one `file` has too many.
+    pub async fn expire_overdue_of(
         &self,
         file: &FileName,
         options: FolderOptions,
@@ -140,15 +150,26 @@ impl Change {
     ) -> Result<Vec<Checkpoint>, SheafError> {
         let Some(newest) = self.checkpoints.newest_in_time().await? else { return Ok(Vec::new()) };
         let mut newest = newest.description?;
+        if newest.checkpoint.is_provisional() {
+            newest.checkpoint.mark = self.folder.mark_of(&newest.checkpoint).await?;
+        }
         let own_keep = newest.policy.keep;
-        let survey = self.checkpoints.survey(options).await?;
-        let remembered = newest.policy.after(survey.policy);
-        newest.policy = options.policy_for(&self.checkpoints.file, Some(remembered));
-        // One that was copied here has pushed nothing out, and pushes nothing out now.
-        if newest.place.is_some() && !self.checkpoints.is_at_home(&newest).await? {
+        let numbers = self.checkpoints.numbers().await?;
+        // A search goes through all the folder's files in turn, and nearly all of them end here.
+        if numbers.len() <= own_keep.get() as usize && newest.checkpoint.replaces == 0 {
             return Ok(Vec::new());
         }
-        let numbers = without_pinned(self.checkpoints.numbers().await?, &survey.pinned);
+        let survey = self.checkpoints.survey(options).await?;
+        if survey.pinned != Numbers::default() {
+            // The save that lacks room may be another file's, or a write through MPI-IO, and then names no pin.
+            let file = &self.checkpoints.file;
+            tracing::warn!(
+                "the folder is full, and pinned checkpoints of {file} take room: see `sheaf ls {file}`"
+            );
+        }
+        let remembered = newest.policy.after(survey.policy);
+        newest.policy = options.policy_for(&self.checkpoints.file, Some(remembered));
+        let numbers = without_pinned(numbers, &survey.pinned);
         newest.pinned_before = survey.pinned;
         if newest.policy.format == Format::Flat {
             let keep = newest.policy.keep.get() as usize;
@@ -165,6 +186,10 @@ impl Change {
             overdue.retain(|number| *number > put_back);
         }
         if overdue.is_empty() || !self.is_in_order(&newest).await? {
+            return Ok(Vec::new());
+        }
+        // One that was copied here has pushed nothing out, and pushes nothing out now.
+        if newest.place.is_some() && !self.checkpoints.is_at_home(&newest).await? {
             return Ok(Vec::new());
         }
         // If its save kept one, it may have left the others because it could not read it back.

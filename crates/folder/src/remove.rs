@@ -10,7 +10,7 @@ use std::num::NonZero;
 
 use futures::future::OptionFuture;
 use sheaf_core::folder::{
-    DESCRIPTION, Description, Format, Found, Ticket, keep_note, parse_keep_note,
+    DESCRIPTION, Description, Format, Found, SET_ASIDE, Ticket, keep_note, parse_keep_note,
     parse_unpinned_note,
 };
 use sheaf_core::records::{File, Identity, KeptCheckpoint, changed_during_removal};
@@ -24,6 +24,7 @@ use super::checkpoints::numbers_in;
 use super::flat::Commit;
 use super::inherited::read_through;
 use super::objects::for_all;
+use super::passed_over::Fate;
 use super::runs::Verdict;
 
 fn turn_lost() -> SheafError {
@@ -39,13 +40,25 @@ impl Folder {
         after: Option<Checkpoint>,
         seen: &File,
     ) -> Result<(), SheafError> {
+        self.take_away(file, after, seen, Fate::Deleted).await
+    }
+
+    /// As [`Self::remove`], which gives the checkpoints this `fate`.
+    pub(super) async fn take_away(
+        &self,
+        file: &FileName,
+        after: Option<Checkpoint>,
+        seen: &File,
+        fate: Fate,
+    ) -> Result<(), SheafError> {
         let home = self.checkpoints(file)?.dir;
         // A change would make the directories that lead to a mistyped name.
         if *seen == File::default() && !self.exists(&home).await? {
             return Ok(());
         }
         // This is asked again in the turn. A command with nothing to do must not wait for that.
-        let look = self.no_change(file)?;
+        let mut look = self.no_change(file)?;
+        look.fate = fate;
         if !look.is_removal_due(after, seen).await? {
             return Ok(());
         }
@@ -58,9 +71,12 @@ impl Folder {
         let goal = OptionFuture::from(after.map(|number| look.open_whole(number))).await;
         let goal =
             look.unless_changed(after, seen, goal.transpose()).await.map_err(blame_change)?;
-        let remove = async |change: Change| match &goal {
-            Some(goal) => change.go_back_to(goal, seen).await.map_err(blame_change),
-            None => change.remove_all(seen).await,
+        let remove = async |mut change: Change| {
+            change.fate = fate;
+            match &goal {
+                Some(goal) => change.go_back_to(goal, seen).await.map_err(blame_change),
+                None => change.remove_all(seen).await,
+            }
         };
         // All of it is repeated, since a flat file needs more room after the change has begun.
         let removed = self.with_room_to_remove(|| self.try_change_alone(file, &remove)).await;
@@ -74,10 +90,18 @@ impl Folder {
     /// Removes the very checkpoint of `file` that a command has `seen`, unless it is the newest. This may be
     /// repeated.
     pub async fn remove_one(&self, file: &FileName, seen: Identity) -> Result<(), SheafError> {
-        let remove = async |change: Change| change.remove_one(seen).await;
-        let removed = self.with_room_to_remove(|| self.try_change_alone(file, &remove)).await;
+        self.change_with_reserve(file, async |change: Change| change.remove_one(seen).await).await
+    }
+
+    /// As [`Self::change_alone`], for `work` that must succeed in a full folder, and may be repeated for that.
+    pub(super) async fn change_with_reserve<F: Future<Output = Result<(), SheafError>>>(
+        &self,
+        file: &FileName,
+        work: impl Fn(Change) -> F,
+    ) -> Result<(), SheafError> {
+        let result = self.with_room_to_remove(|| self.try_change_alone(file, &work)).await;
         self.refill_reserve().await;
-        removed
+        result
     }
 
     /// As [`Self::catch_up`], in the background. A job that leaves [waits](Self::finish_expiries) for it.
@@ -204,7 +228,10 @@ impl Change {
         seen: &File,
     ) -> Result<bool, SheafError> {
         let now = self.checkpoints.record().await?;
-        let is_due = now.is_removal_due(&self.checkpoints.file, after, seen)?;
+        let is_due = match self.fate {
+            Fate::Deleted => now.is_removal_due(&self.checkpoints.file, after, seen)?,
+            Fate::SetAside => now.ends_as_seen(&self.checkpoints.file, after, seen)?,
+        };
         if !is_due {
             // Whoever has removed what was seen may not have synced that yet.
             self.folder.sync_unless_removed(&self.checkpoints.dir).await?;
@@ -266,6 +293,9 @@ impl Change {
         for note in names.iter().filter(is_note) {
             self.remove(&format!("{}/{note}", self.checkpoints.dir), note).await?;
         }
+        if names.iter().any(|name| name == SET_ASIDE) {
+            self.remove(&self.checkpoints.set_aside_dir(), SET_ASIDE).await?;
+        }
         // The oldest first, or a crash would make an older checkpoint the newest.
         self.remove_in_order(numbers_in(&names)).await?;
         // If another has ended the turn, what has gone may have expired under a save that inherits it.
@@ -285,14 +315,20 @@ impl Change {
         self.check_removable(Some(number)).await?;
         let format = description.policy.format;
         let is_flat = seen.policy.map_or(format, |policy| policy.format) == Format::Flat;
+        if self.fate == Fate::SetAside {
+            self.prepare_to_set_aside().await?;
+        }
         if format == Format::Flat {
+            if self.fate == Fate::SetAside {
+                self.vet_image_above(number).await?;
+            }
             if !self.owns_target().await? {
                 return Err(self.foreign_target());
             }
             self.stage_checkpoint(kept).await?;
         } else if is_flat && matches!(self.own_target().await?, Some(Some(_))) {
             return Err(self.has_no_image(number));
-        } else {
+        } else if self.fate == Fate::Deleted {
             self.check_segments(kept).await?;
         }
         self.take_turn(|| ready(Ok(()))).await?;
@@ -305,6 +341,7 @@ impl Change {
         if let Some(policy) = seen.policy.filter(|it| it.keep > description.policy.keep) {
             self.note_keep(policy.keep).await?;
         }
+        let dated = self.target_stamp().await?.map(|file| file.modified);
         if format == Format::Flat && !self.publish(number, kept.attempt, Commit::Own).await? {
             return Err(self.foreign_target());
         }
@@ -316,7 +353,10 @@ impl Change {
             let images = for_all(newer.clone(), list).await?.concat();
             // Losing the turn stops a removal, but not a mark, and later saves' images must get none.
             let turn_taken = self.folder.stamp(&self.dir()).await?.ok_or_else(turn_lost)?.modified;
-            self.note_going_back(kept, turn_taken).await?;
+            self.note_going_back(kept, turn_taken, dated).await?;
+            if self.fate == Fate::SetAside {
+                self.close_passed_over(&images).await;
+            }
             for_all(images, async |image: String| self.disown_image(&image).await).await?;
         }
         self.remove_in_order(newer.into_iter().rev().collect()).await?;
@@ -404,7 +444,8 @@ impl Change {
         // The file may have been closed to others since that image had its name.
         let restricted = self.folder.files.restrict_like(&image, self.target()).await;
         restricted.map_err(self.folder.cannot("close", &image))?;
-        self.stage_image(&image).await
+        self.folder.make_read_only(&image).await?;
+        self.stage_image_or_copy(kept.number, &image).await
     }
 
     /// Reads all of `kept` against its checksums, since the newer checkpoints may be the only whole ones.

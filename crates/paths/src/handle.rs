@@ -9,18 +9,21 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{io, thread};
 
 use rustix::fs::OFlags;
+use sheaf_core::codec::{decode, encode};
 use sheaf_core::comm::Comm;
 use sheaf_core::open_file::Edit;
+use sheaf_core::provisional::Edits;
 use sheaf_core::timeouts;
 use sheaf_fs::CheckedFile;
 
-use crate::beginning::Request;
+use crate::beginning::{Clobber, Request};
 use crate::closing::{self, Changes, Ended, Ending};
-use crate::copy::{Copy, Work, copy_share, mark_if_possible};
+use crate::copy::{Copy, Work, copy_share};
 use crate::debts::{Debts, Span};
 use crate::departures::Departure;
 use crate::descriptors::{self, Held};
-use crate::entry::Status;
+use crate::endings::{self, Undecided};
+use crate::entry::{Status, Version};
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::guard::Guard;
 use crate::place::{Note, Place, random};
@@ -28,8 +31,9 @@ use crate::reading::ReaderNote;
 use crate::record::{Access, Draft, Locked, Member, PreviousCopy, Record, Stage, Wait};
 use crate::rivals::{self, Own, conflict};
 use crate::undo::Undo;
+use crate::unfinished;
 use crate::writers::Writer;
-use crate::{previous, replaced, survey};
+use crate::{kept, previous, provisional, replaced, survey};
 
 /// How many handles this process has ended. Any of those may have committed or spoiled a draft that others share.
 static ENDS: AtomicU64 = AtomicU64::new(0);
@@ -95,6 +99,11 @@ pub struct Handle {
     agreed_stage: Stage,
     announced: Announced,
     has_changed: bool,
+    /// What this rank has done to the draft. The caller adds the bytes of each write.
+    pub edits: Edits,
+    is_update: bool,
+    /// Whether the close is to fail because the program has left its save unfinished.
+    pub is_unfinished: bool,
     is_unsynced: bool,
     /// Whether MPI is in a call that changes the draft.
     is_changing: bool,
@@ -104,6 +113,8 @@ pub struct Handle {
     descriptor: Option<File>,
     /// Why a change has failed, if one has.
     loss: Option<ErrorKind>,
+    /// Whether the file system has refused a change for lack of room.
+    has_lacked_room: bool,
     /// Whether a failed write would go unnoticed. Emptying the draft does not mend that.
     is_unwatched: bool,
     debts: Debts,
@@ -124,9 +135,7 @@ pub struct Handle {
     undo: Option<Undo>,
     /// MPI's descriptor, if it reads the file itself.
     pub being_read: Option<RawFd>,
-    /// Why the file has had to be left unprotected, until the caller takes it.
-    pub obstacle: Option<String>,
-    /// What else the user must be told, until the caller takes it.
+    /// What the user must be told, until the caller takes it.
     pub notice: Option<String>,
 }
 
@@ -171,11 +180,18 @@ impl Handle {
             agreed_stage: stage,
             announced: Announced::No,
             has_changed: false,
+            edits: Edits {
+                cut: (request.clobber != Clobber::Nothing).then_some(0),
+                ..Edits::default()
+            },
+            is_update: request.is_update,
+            is_unfinished: false,
             is_unsynced: false,
             is_changing: false,
             has_written_together: false,
             descriptor: None,
             loss: None,
+            has_lacked_room: false,
             is_unwatched: false,
             debts: Debts::default(),
             debts_note: random(),
@@ -187,7 +203,6 @@ impl Handle {
             ends_at_last_look: None,
             undo: None,
             being_read: None,
-            obstacle: None,
             notice: None,
         }
     }
@@ -199,18 +214,25 @@ impl Handle {
         number: u64,
         note: Option<Arc<ReaderNote>>,
     ) -> Self {
-        let member = Member { number, group: 0, writes: false, is_whole_job: request.is_whole_job };
+        let member = Member {
+            number,
+            group: 0,
+            writes: false,
+            is_whole_job: request.is_whole_job,
+            is_update: false,
+        };
         let handle = Self::new(place, request, number, member, Stage::Removed, Found::default());
         Self { has_draft: false, _reader_note: note, ..handle }
     }
 
     /// For a file that MPI has opened by itself, for writing.
     pub(crate) fn guarded(place: &Place, request: Request, guard: Guard, found: Found) -> Self {
-        let Guard { owner, ledger, member } = guard;
+        let Guard { owner, ledger, member, is_announced } = guard;
         let request = Request { job: owner, ..request };
         let unlisted = Member { writes: false, ..member };
         Self {
             guard: Some(guard),
+            announced: if is_announced { Announced::Together } else { Announced::No },
             writes: true,
             listing: Some(Writer::list(place, owner, ledger, true)),
             ..Self::new(place, request, ledger, unlisted, Stage::InPlace, found)
@@ -235,6 +257,7 @@ impl Handle {
 
     /// Follows an open that has made the file.
     pub(crate) fn note_creation(&mut self) {
+        self.edits.resize(0);
         self.note_change();
     }
 
@@ -301,7 +324,14 @@ impl Handle {
         match edit {
             // Some libraries set the size that the file has, at every close.
             Edit::Resize(_) if is_change == 0 => Ok(()),
-            Edit::Resize(_) if !will_be_refused => self.prepare(comm, Access::Resize(size)),
+            Edit::Resize(_) if !will_be_refused => {
+                self.edits.resize(size);
+                if size == 0 && ranks.rank == 0 {
+                    // A new save begins, which needs the room of the one before the last.
+                    kept::remove(&self.place, self.job, Note::Older).ok();
+                }
+                self.prepare(comm, Access::Resize(size))
+            }
             // To allocate space, MPI writes back what it reads.
             _ => self.prepare(comm, Access::Write),
         }
@@ -353,7 +383,10 @@ impl Handle {
     /// Gives the draft's stage.
     fn join_changers(&self) -> Result<Stage> {
         if let Some(guard) = self.guard {
-            return guard.announce(&self.place).map(|()| self.stage);
+            return guard
+                .announce(&self.place)
+                .map(|()| self.stage)
+                .map_err(previous::explain_refusal);
         }
         // A rival has taken a draft that the record lacks. The close says so.
         if Record::read(&self.place, self.job)?.draft(self.draft).is_none() {
@@ -473,6 +506,11 @@ impl Handle {
         self.after(was_refused, has_failed && span.is_none());
     }
 
+    /// Has a close that fails for a lost write give [`ErrorKind::NoSpace`].
+    pub fn note_lack_of_room(&mut self) {
+        self.has_lacked_room = true;
+    }
+
     fn loss(&self) -> Option<ErrorKind> {
         self.loss.or((!self.debts.is_empty()).then_some(ErrorKind::Io))
     }
@@ -503,6 +541,7 @@ impl Handle {
         // Each time, since another handle may have emptied the draft after the last.
         self.alarm().raise();
         self.loss = Some(kind);
+        self.has_lacked_room |= kind == ErrorKind::NoSpace;
     }
 
     /// Keeps the previous version whole from now on, whoever changes the draft.
@@ -569,7 +608,7 @@ impl Handle {
                 copy?.finish_draft(place, draft)?;
             } else {
                 let finished = copy.and_then(|copy| copy.finish_previous(place, draft, &own));
-                self.after_copy_of_previous(draft, &own, finished, may_repeat)?;
+                self.after_copy_of_previous(draft, finished, may_repeat)?;
             }
             let stage = draft.stage;
             locked.save()?;
@@ -612,8 +651,7 @@ impl Handle {
 
     fn after_copy_of_previous(
         &mut self,
-        draft: &mut Draft,
-        own: &Own,
+        draft: &Draft,
         finished: Result<()>,
         may_repeat: bool,
     ) -> Result<()> {
@@ -633,15 +671,7 @@ impl Handle {
         place.note(draft.id, Note::Copy).remove().ok();
         match error.kind {
             ErrorKind::Io if may_repeat => Ok(()),
-            ErrorKind::Io | ErrorKind::Conflict => Err(error),
-            // No copy can be made here, and the program can go on as without Sheaf.
-            ErrorKind::NoSpace | ErrorKind::Denied => {
-                draft.copy = mark_if_possible(place, draft, own)?;
-                self.obstacle = error.message.or_else(|| Some("a rank cannot copy it".into()));
-                draft.is_unprotected = true;
-                draft.stage = Stage::InPlace;
-                Ok(())
-            }
+            _ => Err(previous::explain_refusal(error)),
         }
     }
 
@@ -800,15 +830,19 @@ impl Handle {
             }
             return Ok(Ended::default());
         }
-        let [has_changed, is_unsynced] = comm.any_each([self.has_changed, self.is_unsynced]);
+        let [has_changed, is_unsynced, has_lacked_room] =
+            comm.any_each([self.has_changed, self.is_unsynced, self.has_lacked_room]);
         let loss = comm.agree(self.loss().map_or(Ok(()), |kind| Err(kind.because(""))));
         let is_abort = ending == Ending::Abort;
         let undo = self.undo.take().filter(|_| is_abort);
         // Once the bytes are back, nothing is left to abort. Only the leader knows that.
         let ending = if undo.is_some() { Ending::Commit } else { ending };
+        let edits = (has_changed && !is_abort).then(|| self.edits.of_all(comm));
         let undone = undo.map_or(Ok(()), |undo| undo.apply(&self.place));
         let changes = if let Err(Error { kind, .. }) = undone {
             Changes::Flawed(kind, "it was emptied in place, and its bytes could not be put back")
+        } else if loss.is_err() && has_lacked_room {
+            Changes::Flawed(ErrorKind::NoSpace, "a write or a sync has failed for lack of room")
         } else if let Err(Error { kind, .. }) = loss {
             Changes::Flawed(kind, "a write or a sync has failed")
         } else if comm.rank == 0 && self.is_given_up() {
@@ -825,21 +859,36 @@ impl Handle {
             group: self.group,
             writes: self.writes,
             is_whole_job: self.is_whole_job,
+            is_update: self.is_update,
         };
+        let edits = edits.as_ref().filter(|_| changes == Changes::Synced);
         let leave = || match self.guard {
-            Some(guard) => guard.end(&self.place, ending, changes),
-            None => closing::leave(&self.place, self.job, self.draft, member, ending, changes),
+            Some(guard) => guard.end(&self.place, ending, changes, edits),
+            None => {
+                closing::leave(&self.place, self.job, self.draft, member, ending, changes, edits)
+            }
         };
         let mut ended = Ended::default();
-        let left = comm.lead(|| -> Result<u64> {
+        let left = comm.lead(|| -> Result<[u64; 2]> {
             ended = leave()?;
-            Ok(ended.has_kept_replaced.into())
+            Ok([ended.has_kept_replaced.into(), ended.progress.is_some().into()])
         });
         ENDS.fetch_add(1, Ordering::Relaxed);
-        if let Ok(1) = left {
+        if let Ok([_, 1]) = left {
+            let sent = comm.lead_with_bytes(|| Ok(encode(&ended.progress))).unwrap_or_default();
+            let progress = decode::<Option<_>>(&sent).unwrap_or_default();
+            progress.into_iter().for_each(|progress| provisional::remember(&self.place, progress));
+        }
+        if let Ok([1, _]) = left {
             replaced::remember(comm, &self.place, self.draft, self.is_whole_job);
         }
         if let Err(error) = left {
+            if self.is_unfinished && comm.rank == 0 {
+                let digest = self.place.version().unwrap_or_default().map(Version::digest);
+                endings::remember(&self.place, self.job, Undecided::Unfinished(self.draft, digest));
+                // Without this note, the ranks of this open still refuse the older save by themselves.
+                unfinished::tell_own_job(&self.place, self.job).ok();
+            }
             // The fault may have kept the leader from the record, and any rank may lead the next open.
             let spoils = changes != Changes::None;
             Departure { member, spoils, unsaved: None }.remember();
@@ -852,7 +901,11 @@ impl Handle {
         }
         if is_abort {
             let has_copy = || previous::exists(&self.place, self.job).unwrap_or(true);
-            ended.is_left_torn = comm.any(comm.rank == 0 && ending == Ending::Abort && has_copy());
+            let is_left_torn = comm.rank == 0 && ending == Ending::Abort && has_copy();
+            if is_left_torn {
+                unfinished::tell_own_job(&self.place, self.job).ok();
+            }
+            ended.is_left_torn = comm.any(is_left_torn);
         }
         Ok(ended)
     }

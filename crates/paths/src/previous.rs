@@ -5,27 +5,38 @@
 //! - A job has one copy of a file. After a failed close, its next open keeps that one.
 //! - While the copy is there, no other job opens the file, changes it or replaces it.
 //! - Only its job and its user remove it.
-//! - If there is nothing to copy, or no room, an empty *mark* takes its place, so that a restart is still told.
+//! - If there is nothing to copy, an empty *mark* takes its place, so that a restart is still told.
+//! - If neither can be kept, the file is not changed.
 
 use std::io;
 
 use crate::entry::{Entry, Version};
-use crate::error::{ErrorKind, Result, if_present, insist, is_unusable_place, undone};
+use crate::error::{Error, ErrorKind, Result, if_present, insist, is_unusable_place, undone};
 use crate::permissions::could_have_written;
-use crate::place::{Note, Place};
+use crate::place::{Listed, Note, Place};
 use crate::rivals::conflict;
-use crate::{earlier, guard, outdated, replaced};
+use crate::{deleted, earlier, guard, outdated, provisional, replaced, unfinished};
 
-/// Fails if any job but this `job` has a copy. The file may then be torn.
+/// Fails if any job but this `job` has a copy, or has left the file provisional. It may then be torn.
 ///
 /// # Errors
 /// Also if that cannot be found out.
 pub fn check_no_other_copy(place: &Place, job: u64) -> Result<()> {
-    let notes = match insist(|| place.notes()) {
+    check_other_jobs(place, job, false)
+}
+
+/// As [`check_no_other_copy`]. An open that `may_restart` also fails if it would miss the last save.
+pub fn check_other_jobs(place: &Place, job: u64, may_restart: bool) -> Result<()> {
+    let notes = match insist(|| place.list_notes()) {
         Err(error) if is_unusable_place(&error) => return Ok(()),
         listed => listed?,
     };
-    for (other, note) in notes {
+    if may_restart {
+        deleted::check(place, job, &notes)?;
+        unfinished::check(place, &notes)?;
+        unfinished::check_own(place, guard::owner(job), &notes)?;
+    }
+    for &Listed { number: other, note, .. } in &notes {
         if note != Note::InPlace || other == guard::owner(job) {
             continue;
         }
@@ -39,7 +50,22 @@ pub fn check_no_other_copy(place: &Place, job: u64) -> Result<()> {
             )));
         }
     }
-    Ok(())
+    provisional::check(place, job, &notes)
+}
+
+/// Words the `error` for which no copy can be kept.
+pub fn explain_refusal(error: Error) -> Error {
+    let remedy = match error.kind {
+        ErrorKind::NoSpace => "Free some room",
+        ErrorKind::Denied => "Mend that",
+        ErrorKind::Io | ErrorKind::Conflict => return error,
+    };
+    error.explained(|why| {
+        format!(
+            "no copy of its previous version can be kept, so a crash could tear it: {why}. \
+             {remedy}, or take the file out of SHEAF_PATHS"
+        )
+    })
 }
 
 /// What the user can do with the `job`'s copy. `mv` would cost the file its links and its owner.
@@ -64,7 +90,7 @@ pub fn advice(place: &Place, job: u64) -> String {
     )
 }
 
-fn quoted(entry: &Entry) -> String {
+pub fn quoted(entry: &Entry) -> String {
     format!("'{}'", entry.path().display().to_string().replace('\'', r"'\''"))
 }
 

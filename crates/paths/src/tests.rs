@@ -59,6 +59,8 @@ impl MpiFile for Overtaken {
 
 fn request(job: u64, is_whole_job: bool) -> Request {
     Request {
+        is_update: true,
+        may_restart: false,
         job,
         is_whole_job,
         writes: true,
@@ -67,6 +69,7 @@ fn request(job: u64, is_whole_job: bool) -> Request {
         deletes: false,
         is_written_by_mpi: false,
         is_opened_again: false,
+        needs_short_path: true,
         clobber: Clobber::Nothing,
     }
 }

@@ -39,18 +39,22 @@ mod loan;
 mod log;
 mod member;
 mod memory;
+mod pace;
 mod paging;
 mod permits;
 mod pinned;
 mod settings;
 mod unwind;
 mod view;
+mod voter;
 mod worker;
 
 pub use arguments::CallArguments;
 pub use background::{Buffers, Saving};
 pub use blocks::{ensure_room_for_blocks, new_map};
 pub use job::Job;
+#[doc(hidden)]
+pub use launcher::{SrunProgram, note_of_outer_launchers};
 pub use log::log_to_stderr;
 pub use member::{Member, list_with_room_for};
 pub use memory::{RankMemory, Source, Span};
@@ -65,6 +69,9 @@ pub use sheaf_core::plan::Domains;
 pub use sheaf_core::{Checkpoint, Outcome, Piece, Rank, Report, SheafError, Status};
 pub use sheaf_net::Interface;
 pub use sheaf_net::os::Location;
+pub use sheaf_version::VERSION;
 #[doc(hidden)]
 pub use unwind::run_c_function;
-pub use view::{ArrayElement, View, ViewMut};
+pub use view::{
+    ArrayElement, Bfloat16, Bool, Char, Float8E4m3fn, Float8E5m2, Float16, View, ViewMut,
+};

@@ -31,6 +31,7 @@ use crate::leader_names::LeaderNames;
 use crate::loan::{Lender, copy_overlaps};
 use crate::log::warn_of_short_lease;
 use crate::paging::{Pages, receive_outcome};
+use crate::voter::Voter;
 use crate::worker::Worker;
 use crate::{CallArguments, RankMemory, Settings, Source};
 
@@ -116,7 +117,8 @@ impl Member {
         };
         let ticket = member.context.host.random();
         let mistake = mistake.or_else(|| settings.differ_from_leaders(&file_settings));
-        let arrival = Arrive { rank, ticket, size, node_ranks: 1, mistake };
+        let slurm_step = settings.slurm_step.clone();
+        let arrival = Arrive { rank, ticket, size, node_ranks: 1, slurm_step, mistake };
         let joined = match member.link.call(&arrival).await {
             Ok(false) => {
                 let job = &settings.job;
@@ -132,6 +134,11 @@ impl Member {
                 Err(error)
             }
         }
+    }
+
+    /// This rank's part in polls. Take it once.
+    pub(crate) fn voter(&self) -> Voter {
+        Voter::new(self.rank, self.link.clone())
     }
 
     /// The attempt that the next call will be.
@@ -161,7 +168,10 @@ impl Member {
             Err(error) => return self.enter(Some(Err(error))).await,
         };
         let direction = match summary.intent {
-            Intent::Save { .. } | Intent::SaveArrays { .. } | Intent::Barrier => Direction::Take,
+            Intent::Save { .. }
+            | Intent::SaveArrays { .. }
+            | Intent::Manage { .. }
+            | Intent::Barrier => Direction::Take,
             Intent::Load { .. } => Direction::Give,
         };
         self.offer_cores(summary.bytes).await;
@@ -209,7 +219,9 @@ impl Member {
             Intent::Load { .. } if source.infallible().is_none() => {
                 (MAX_FILE_SIZE, Overlaps::Refuse)
             }
-            Intent::Load { .. } | Intent::Barrier => (MAX_FILE_SIZE, Overlaps::Allow),
+            Intent::Load { .. } | Intent::Manage { .. } | Intent::Barrier => {
+                (MAX_FILE_SIZE, Overlaps::Allow)
+            }
         };
         let digest = layout.digest();
         // The old table is dropped before a new one is built.

@@ -8,7 +8,8 @@ model = compiled(HERE / "pnetcdf_opens.c", "-lpnetcdf", cc="mpicc.openmpi")
 
 def outcome(rank):
     where, store, gate = folder(), folder(), folder() / "gate"
-    start = lambda steps: Mpi("ompio", 2, where, [model, "sheaf:rst", gate, *steps.split()], SHEAF_STORE=store, SHEAF_INTERFACE="lo")
+    start = lambda steps: Mpi("ompio", 2, where, [model, "sheaf:rst", gate, *steps.split()], SHEAF_STORE=store, SHEAF_INTERFACE="lo",
+                              SHEAF_UPDATES="rst")
     job = start(f"make {rank}/self1 world0 {rank}/indep1 {rank}/put1 {rank}/close1 barrier pause")
     reaches(gate)
     job.kill()

@@ -12,7 +12,8 @@ def case(model, path, steps, has_rival):
     where, store, gate = folder(), folder(), folder() / "gate"
 
     def start(steps):
-        return Mpi("ompio", 1, where, [model, path, gate, *steps.split()], SHEAF_STORE=store, SHEAF_INTERFACE="lo")
+        return Mpi("ompio", 1, where, [model, path, gate, *steps.split()], SHEAF_STORE=store, SHEAF_INTERFACE="lo",
+                   SHEAF_UPDATES="rst")
 
     require(start("make").wait(120).outcomes("make") == ["ok"], "the file was not made")
     is_linked = "open2" in steps

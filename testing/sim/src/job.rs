@@ -206,6 +206,8 @@ impl Job {
             compression: self.compression,
             shared_windows: true,
             interface: None,
+            slurm_step: None,
+            deadline: None,
             mistake: None,
         };
         let joined = Member::join(context, &settings, &[]).await;

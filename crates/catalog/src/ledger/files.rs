@@ -2,9 +2,10 @@
 
 use std::num::NonZero;
 
+use sheaf_core::provisional::Mark;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::File;
-use sheaf_core::{Checkpoint, FileName, SheafError};
+use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError};
 
 use super::Ledger;
 use super::transaction::Denial;
@@ -67,6 +68,30 @@ impl Ledger {
         .await
     }
 
+    /// Gives the checkpoint that this `attempt` has saved a `mark`, if it is still kept.
+    pub async fn mark(
+        &self,
+        name: &FileName,
+        attempt: AttemptId,
+        mark: Mark,
+    ) -> Result<(), CatalogError> {
+        self.try_change(&[Key::file(name).into()], |transaction| {
+            transaction.needs = Some(Copies::Durable);
+            let mut file = transaction.get(&Key::file(name))?.unwrap_or_default();
+            if let Some(kept) = file.checkpoints.iter_mut().find(|kept| kept.attempt == attempt) {
+                kept.mark = Some(mark);
+                if mark == Mark::Settled {
+                    let of_cluster =
+                        transaction.head()?.policy.map_or(u32::MAX, |policy| policy.keep);
+                    file.expire_surplus(of_cluster);
+                }
+                transaction.put_file(name, &file);
+            }
+            Ok(())
+        })
+        .await
+    }
+
     /// Applies [`File::remove`], and gives its result.
     pub async fn remove(
         &self,
@@ -75,6 +100,27 @@ impl Ledger {
         seen: &File,
     ) -> Result<Result<(), SheafError>, CatalogError> {
         self.edit_file(name, |file| file.remove(name, after, seen)).await
+    }
+
+    /// Applies [`File::set_aside`], and makes the file `aside` in the same change.
+    pub async fn set_aside(
+        &self,
+        name: &FileName,
+        number: Checkpoint,
+        seen: &File,
+        aside: &FileName,
+    ) -> Result<Result<(), SheafError>, CatalogError> {
+        self.try_change(&[Key::file(name).into(), Key::file(aside).into()], |transaction| {
+            transaction.needs = Some(Copies::Durable);
+            let mut file = transaction.get(&Key::file(name))?.unwrap_or_default();
+            let moved = file.set_aside(name, number, seen);
+            if let Ok(Some(moved)) = &moved {
+                transaction.put_file(name, &file);
+                transaction.put_file(aside, moved);
+            }
+            Ok(moved.map(drop))
+        })
+        .await
     }
 
     /// Changes a file's record by a `rule` that is safe to repeat, and gives the rule's result.

@@ -27,6 +27,7 @@ pub(crate) use self::folder::InFolder;
 pub use self::readers::Readers;
 use self::servers::OnServers;
 use crate::attempt::Attempt;
+use crate::reclaim::Freed;
 use crate::task::PlannedTask;
 use crate::{Context, StoreClient, VerifyReport};
 
@@ -203,7 +204,7 @@ pub trait Backend: Drafts + Readers {
         attempt: AttemptId,
         revoked: &BTreeSet<Epoch>,
         may_wait: bool,
-    ) -> Result<(), SheafError>;
+    ) -> Result<Freed, SheafError>;
 
     /// Waits for the space that this process has begun to free in the background.
     async fn finish_reclaiming(&self);
@@ -242,6 +243,16 @@ pub trait Backend: Drafts + Readers {
         after: Option<Checkpoint>,
         seen: Option<&File>,
     ) -> Result<(), SheafError>;
+
+    /// Goes back to checkpoint `number` of a file, for a save that has yet to open. The later checkpoints
+    /// must be those that its job has `seen`. They are kept until a save lacks room. This says where.
+    async fn set_aside(
+        &self,
+        attempt: &Attempt<'_>,
+        name: &FileName,
+        number: Checkpoint,
+        seen: &File,
+    ) -> Result<String, SheafError>;
 
     /// Gives checkpoint `number` of a file a `pin`, or none.
     async fn set_pin(

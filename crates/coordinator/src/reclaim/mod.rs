@@ -15,6 +15,15 @@ pub(crate) use self::round::ReclaimState;
 use self::servers::OnServers;
 use crate::Context;
 
+/// How far the making of room has gone.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Freed {
+    /// All that this try was to free is free.
+    All,
+    /// Other room has come, so a dead job's was not waited for.
+    PerhapsEnough,
+}
+
 impl Context {
     /// One round, in which the servers delete in turn over `spread`.
     pub(crate) async fn reclaim_round(
@@ -51,8 +60,28 @@ impl Context {
         attempt: AttemptId,
         revoked: &BTreeSet<Epoch>,
         is_first_try: bool,
-    ) -> Result<(), SheafError> {
+    ) -> Result<Freed, SheafError> {
+        if self.frees_deleted_files {
+            Box::pin(self.remove_all_deleted()).await.ok();
+        }
         self.backend.make_room(self, attempt, revoked, is_first_try).await
+    }
+
+    /// Removes the files of damaged checkpoints that jobs have set aside.
+    async fn remove_set_aside(&self) -> Result<(), SheafError> {
+        let files = self.snapshot().await?.files;
+        for name in files.iter().filter(|(_, file)| file.may_yield_room()).map(|(name, _)| name) {
+            tracing::warn!("removing {name} for lack of room");
+            let remove = |file: &mut File| {
+                // Somebody may have pinned it, or saved to it, since.
+                if file.may_yield_room() {
+                    *file = File::default();
+                }
+                Ok(())
+            };
+            self.ledger.edit_file(name, remove).await??;
+        }
+        Ok(())
     }
 
     /// As [`Self::make_room`], on servers.
@@ -61,15 +90,26 @@ impl Context {
         attempt: AttemptId,
         revoked: &BTreeSet<Epoch>,
         is_first_try: bool,
-    ) -> Result<(), SheafError> {
+    ) -> Result<Freed, SheafError> {
+        // The first try may make enough room without it.
+        if !is_first_try && let Err(why) = self.remove_set_aside().await {
+            tracing::info!("what was set aside cannot be freed: {why}");
+        }
         let mut state = ReclaimState::default();
         self.reclaim_round(&mut state, Scope::Cluster, Duration::ZERO).await?;
         let own = Scope::RevokedEpochs(attempt, revoked.clone());
         self.reclaim_round(&mut state, own, Duration::ZERO).await?;
         // Waiting may take a whole lease. The next try may do without a full server, and so comes first.
-        if !is_first_try && self.outwait_silent_attempts(attempt).await {
-            self.reclaim_all().await?;
+        if is_first_try {
+            return Ok(Freed::All);
         }
-        Ok(())
+        tokio::select! {
+            biased;
+            has_any_ended = self.outwait_silent_attempts(attempt) => if has_any_ended {
+                self.reclaim_all().await?;
+            },
+            () = self.until_more_room() => return Ok(Freed::PerhapsEnough),
+        }
+        Ok(Freed::All)
     }
 }

@@ -9,11 +9,13 @@ use std::{env, fs};
 
 use sheaf_core::aside_mark::AsideMark;
 use sheaf_core::catalog_log::{Changes, Head, History, LogEntry, LogPosition, Policy};
+use sheaf_core::draft::{DraftBase, DraftRecord};
 use sheaf_core::expiry::Pin;
 use sheaf_core::folder::{DirIdentity, Format, Place};
+use sheaf_core::provisional::{DraftSave, Mark, Phase, Save, Tally, Written};
 use sheaf_core::records::{MaintenanceOwner, Numbers, Purpose, Rendezvous};
 use sheaf_core::roster::Roster;
-use sheaf_core::{Boot, Checkpoint, Report, RunId, ServerId, Status};
+use sheaf_core::{Boot, ByteRange, Checkpoint, Report, RunId, ServerId, Status};
 use sheaf_format::folder::{from_file, to_file};
 use sheaf_format::server::{CopyRecord, Stamp, Trailer, record};
 use sheaf_format::{FormatError, Stored};
@@ -76,6 +78,7 @@ impl Golden {
             sheaf_core::records::File { least_keep: 300, ..samples::file() },
         );
         self.check("list", samples::described_arrays());
+        self.check_second_version("list-of-later-types", samples::arrays_of_later_types());
         self.check_second_version("index-encoded", samples::encoded_index());
         self.check_second_version("manifest-encoded", samples::encoded_manifest());
         assert_eq!(samples::filled_manifest().encode()[2], 3);
@@ -96,6 +99,35 @@ impl Golden {
     }
 
     /// Only a pin, or what it has left of the order of the numbers, keeps earlier readers out.
+    fn check_provisional_saves(&mut self) {
+        let mut file = samples::file();
+        let attempt = file.checkpoints[0].attempt;
+        let marks = [
+            ("settled", Mark::Settled),
+            ("deleted", Mark::DeletedBy(RunId(7))),
+            ("newer", Mark::NewerThan(Some(attempt))),
+            ("unfinished", Mark::UnfinishedIn(RunId(7), Some(attempt))),
+            ("newer-than-nothing", Mark::NewerThan(None)),
+        ];
+        marks.into_iter().for_each(|(name, mark)| self.check(&format!("mark-{name}"), mark));
+        let save = Save {
+            phase: Phase::Rewriting,
+            previous: ByteRange::new(0, 300).into(),
+            rewritten: Written::new([ByteRange::new(5, 9)], Tally { sum: 77, bytes: 8, end: 200 }),
+            began_empty: true,
+            may_be_mixed: true,
+            closes: 2,
+        };
+        file.checkpoints[0].save = Some(Box::new(save.clone()));
+        file.checkpoints[0].mark = Some(Mark::Settled);
+        let keeps = Some(Checkpoint(40));
+        let save =
+            DraftSave { save: Some(save), keeps, counted: vec![RunId(9)], is_uncommitted: true };
+        let base = DraftBase { is_deleted: true, ..DraftBase::default() };
+        file.draft = Some(DraftRecord { base, save, ..DraftRecord::default() });
+        self.check("file-provisional", file);
+    }
+
     fn check_pins(&mut self) {
         let dir = |inode| DirIdentity { inode, born: 1_800_000_000_123_456_789 };
         let mut description = samples::description();
@@ -107,6 +139,10 @@ impl Golden {
         assert_eq!(description.encode()[2], 3);
         self.check("description-pinned", description);
 
+        self.check(
+            "file-set-aside",
+            sheaf_core::records::File { is_set_aside: true, ..samples::file() },
+        );
         let mut pinned = samples::file();
         pinned.checkpoints[0].pin = Some(Pin::KeepEvery);
         let mut unpinned = samples::file();
@@ -326,6 +362,7 @@ fn every_golden_file_is_read_and_written_as_it_always_was() {
     golden.check_folder();
     golden.check_lists_and_blocks();
     golden.check_pins();
+    golden.check_provisional_saves();
     golden.check_server_files();
 
     let files = fs::read_dir(folder("0.3")).unwrap();

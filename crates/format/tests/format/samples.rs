@@ -99,7 +99,20 @@ fn arrays() -> Contents {
     Contents::new(elements.into_iter().enumerate().map(array)).unwrap()
 }
 
-/// The same arrays, with dimensions and with attributes of each type.
+/// One array of each type that the first version of a list lacks.
+pub fn arrays_of_later_types() -> Contents {
+    use Element::*;
+    let elements = [Char, Bool, Float16, Bfloat16, Float8E4m3fn, Float8E5m2];
+    let array = |(number, element): (usize, Element)| Array {
+        name: format!("array {number}"),
+        element,
+        order: Order::C,
+        shape: vec![4, 10],
+    };
+    Contents::new(elements.into_iter().enumerate().map(array)).unwrap()
+}
+
+/// The first twelve, with dimensions and with attributes of each type.
 pub fn described_arrays() -> Contents {
     let mut metadata = Metadata::default();
     metadata.attributes.set("time", 86_400.5).set("step", i64::MIN).set("comment", "");
@@ -130,6 +143,7 @@ pub fn report() -> Report {
         file_size: 4_000_000_000_000,
         saved_by: Some(attempt(7)),
         arrays: Contents::default(),
+        kept: Vec::new(),
         has_list: false,
         has_copies: false,
         bytes: 3_000_000_000,
@@ -167,6 +181,8 @@ pub fn kept(number: u64) -> KeptCheckpoint {
         arrays: RecordedArrays::default(),
         replaces: 0,
         lineage: None,
+        save: None,
+        mark: None,
         pin: None,
     }
 }
@@ -175,6 +191,7 @@ pub fn file() -> File {
     File {
         draft: None,
         least_keep: 0,
+        is_set_aside: false,
         checkpoints: vec![
             kept(50),
             KeptCheckpoint { arrays: RecordedArrays(arrays()), ..kept(60) },
@@ -251,6 +268,7 @@ pub fn folder_file(format: Format) -> File {
         policy,
         draft: None,
         least_keep: 0,
+        is_set_aside: false,
         damaged: Vec::new(),
     }
 }
@@ -265,9 +283,15 @@ pub fn draft_file() -> File {
     let member =
         |(owner, overlay)| DraftMember { owner: RunId(owner), overlay, stage: Stage::InUse };
     let members = members.map(member).into();
-    let base = DraftBase { number: Checkpoint(63), attempt: Some(attempt(7)), closes: 3 };
+    let base = DraftBase {
+        number: Checkpoint(63),
+        attempt: Some(attempt(7)),
+        closes: 3,
+        is_deleted: false,
+    };
     let committed = Checkpoint(48);
     let draft = Some(DraftRecord {
+        save: Default::default(),
         base,
         committed,
         is_synced: true,

@@ -10,6 +10,7 @@ mod convert;
 mod fortran;
 mod maps;
 mod metadata;
+mod restart;
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::hint::black_box;
@@ -169,6 +170,24 @@ unsafe extern "C" fn sheaf_read_all(
 }
 
 #[c_function]
+unsafe extern "C" fn sheaf_should_stop(job: *mut Job, flag: c_int, stop: *mut c_int) -> c_int {
+    let call = || {
+        // SAFETY: the header requires a place for the answer, if anything.
+        let mut stop = unsafe { stop.as_mut() };
+        // A program that ignores an error must not run on unsaved.
+        stop.iter_mut().for_each(|stop| **stop = 1);
+        // SAFETY: the header's requirements are passed on.
+        let job = unsafe { the_job(job) }?;
+        match stop {
+            Some(stop) => job.should_stop(flag != 0).map(|answer| *stop = answer.into()),
+            None => job.refuse_should_stop("its pointer for the answer is null").map(drop),
+        }
+    };
+    // SAFETY: the header's requirements are passed on.
+    unsafe { exclusive(job, call) }
+}
+
+#[c_function]
 unsafe extern "C" fn sheaf_leave(job: *mut Job) -> c_int {
     let call = || {
         if !job.is_null() {
@@ -197,4 +216,9 @@ unsafe extern "C" fn sheaf_size(job: *const Job) -> c_int {
 extern "C" fn sheaf_strerror(status: c_int) -> *const c_char {
     let known = usize::try_from(status).ok().and_then(|status| DESCRIPTIONS.get(status));
     known.unwrap_or(&c"unknown status").as_ptr()
+}
+
+#[c_function(on_panic = c"unknown".as_ptr())]
+extern "C" fn sheaf_version() -> *const c_char {
+    sheaf_version::TERMINATED.as_ptr().cast()
 }

@@ -10,12 +10,13 @@ use sheaf_core::draft::{DraftBase, DraftOrigin, DraftRecord, DraftStart, Writers
 use sheaf_core::draft::{JobDraft, Revision, Stage, given_up};
 use sheaf_core::folder::{Format, Found, record_of};
 use sheaf_core::image::{Part, Root};
+use sheaf_core::provisional::{Edits, Mark};
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::retry::may_pass;
 use sheaf_core::{AttemptId, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
 use sheaf_folder::{DraftUse, Folder, StoredDraft, Voucher, warn_of_unnoted_rot};
 use sheaf_fs::within_from;
-use sheaf_net::Backoff;
+use sheaf_net::{Backoff, InjectedBug};
 
 use super::{InFolder, retrying};
 use crate::Context;
@@ -47,7 +48,8 @@ impl Newest {
         if let Some((checkpoint, origin)) = self.record.checkpoints.last().zip(self.origin)
             && origin == draft.origin(origin.revision)
         {
-            record.note_commit(DraftBase::after(checkpoint), origin.revision);
+            let save = checkpoint.save.as_deref();
+            record.note_commit(DraftBase::after(checkpoint), origin.revision, save);
         }
         record
     }
@@ -122,6 +124,19 @@ impl InFolder {
         Ok(Newest::of(owner.retrying(|| own.newest()).await?))
     }
 
+    /// Fills in the marks of a `record`, if the open is a job's. No other heeds them.
+    async fn read_marks(
+        &self,
+        owner: &Attempt<'_>,
+        start: &DraftStart<'_>,
+        record: &mut File,
+    ) -> Result<(), SheafError> {
+        for kept in record.checkpoints.iter_mut().filter(|_| start.job.is_some()) {
+            kept.mark = owner.retrying(|| self.folder.mark_of(kept)).await?;
+        }
+        Ok(())
+    }
+
     /// Joins or begins a draft. Gives its name, and how that went.
     async fn try_start(
         &self,
@@ -153,7 +168,8 @@ impl InFolder {
             owner.retrying(|| shared.end()).await?;
             return Ok((run, Try::Overtaken));
         }
-        let newest = self.newest(owner, start.real).await?;
+        let mut newest = self.newest(owner, start.real).await?;
+        self.read_marks(owner, start, &mut newest.record).await?;
         // An open that joins a draft, or empties the file, inherits nothing from `SHEAF_FROM`.
         let joins = shared.as_ref().is_some_and(|shared| shared.record.draft.is_some());
         let inherits = !joins && !start.flags.truncate && !newest.exists();
@@ -173,7 +189,10 @@ impl InFolder {
         let parent = match newest.exists() {
             true => newest.record.clone(),
             false => {
-                Newest::of(self.read_or_newest_elsewhere(owner, start.real, read).await?).record
+                let found = self.read_or_newest_elsewhere(owner, start.real, read).await?;
+                let mut record = Newest::of(found).record;
+                self.read_marks(owner, start, &mut record).await?;
+                record
             }
         };
         let elsewhere = parent.checkpoints.last().filter(|_| !newest.exists());
@@ -218,8 +237,10 @@ impl InFolder {
         mut record: File,
     ) -> Result<Try, SheafError> {
         owner.retrying(|| draft.close_if_apart()).await?;
-        if owner.format() == Format::Flat {
-            owner.retrying(|| draft.close_like_flat(start.real)).await?;
+        // No `chmod` of a flat file can reach its draft.
+        let is_flat = owner.format() == Format::Flat;
+        if is_flat && !owner.context.host.has_bug(InjectedBug::OpenFlatDraft) {
+            owner.retrying(|| draft.close()).await?;
         }
         let first = &mut record.checkpoints[0];
         if first.is_unknown() {
@@ -517,8 +538,40 @@ impl Drafts for InFolder {
         owner: Attempt<'_>,
         file: &FileName,
         draft: RunId,
+        edits: Option<&Edits>,
+    ) -> Result<u64, SheafError> {
+        self.close(owner, file, draft, edits).await
+    }
+
+    async fn marked_newest(
+        &self,
+        context: &Context,
+        file: &FileName,
+    ) -> Result<Option<KeptCheckpoint>, SheafError> {
+        let checkpoints = self.folder.checkpoints(file)?;
+        let Some(found) = retrying(context, || checkpoints.newest()).await? else {
+            return Ok(None);
+        };
+        let kept = found.description?.checkpoint;
+        let mark = retrying(context, || self.folder.mark_of(&kept)).await?;
+        Ok(Some(KeptCheckpoint { mark, ..kept }))
+    }
+
+    async fn mark(
+        &self,
+        context: &Context,
+        file: &FileName,
+        kept: &KeptCheckpoint,
+        mark: Mark,
     ) -> Result<(), SheafError> {
-        self.close(owner, file, draft).await
+        retrying(context, || self.folder.write_mark(kept, mark)).await?;
+        if mark == Mark::Settled {
+            // The last whole version may have been one more than the file keeps. The next save would see to it too.
+            let options = context.cluster.folder.unwrap_or_default();
+            self.folder.expire_overdue_of(file, options).await.ok();
+            self.folder.finish_chores().await;
+        }
+        Ok(())
     }
 
     async fn leave_draft(
@@ -543,19 +596,21 @@ impl Drafts for InFolder {
         Some(self.folder.voucher(dir, id))
     }
 
-    async fn end_new_draft(&self, context: &Context, draft: RunId) -> Result<bool, SheafError> {
-        let rule = |record: &mut File| {
-            if record.is_draft_of_new_file() {
-                *record = File::default();
-            }
-            Ok(())
-        };
-        let found = retrying(context, || self.folder.draft(draft)).await?;
-        let Some(found) = found.filter(|found| found.record.is_draft_of_new_file()) else {
+    async fn doom_draft(
+        &self,
+        context: &Context,
+        draft: RunId,
+        rule: for<'a> fn(&'a mut File),
+    ) -> Result<bool, SheafError> {
+        let Some(found) = retrying(context, || self.folder.draft(draft)).await? else {
             return Ok(false);
         };
-        retrying(context, || found.update(rule)).await?;
-        Ok(true)
+        let apply = |record: &mut File| {
+            rule(record);
+            Ok(())
+        };
+        let changed = retrying(context, || found.update(apply)).await?;
+        Ok(changed.map(|it| it.record).unwrap_or_default() != found.record)
     }
 
     async fn free_dead_drafts(&self, context: &Context, file: &FileName) -> Result<(), SheafError> {

@@ -21,9 +21,10 @@ use parking_lot::Mutex;
 use sheaf_catalog::Recollection;
 use sheaf_core::draft::{DraftOrigin, Lineage};
 use sheaf_core::expiry::Pin;
-use sheaf_core::folder::Found;
+use sheaf_core::folder::{CHECKPOINTS_SUFFIX, Found, SET_ASIDE};
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::message::job::RollCall;
+use sheaf_core::provisional;
 use sheaf_core::records::{File, Identity, KeptCheckpoint, Numbers, Purpose, RunOutcomes};
 use sheaf_core::{
     AttemptId, Call, Checkpoint, Epoch, FileName, ObjectId, Outcome, RunId, SheafError, Status,
@@ -34,6 +35,7 @@ use sheaf_net::InjectedBug;
 
 use super::{Backend, Progress, SaveIntent};
 use crate::attempt::Attempt;
+use crate::reclaim::Freed;
 use crate::retry::RetryPolicy;
 use crate::task::PlannedTask;
 use crate::{Context, StoreClient, VerifyReport};
@@ -88,6 +90,8 @@ struct OpenSave {
     replaces: u64,
     /// See [`KeptCheckpoint::lineage`].
     lineage: Option<Lineage>,
+    /// See [`KeptCheckpoint::save`].
+    progress: Option<Box<provisional::Save>>,
     /// Whether some of it could not be [read back](read_back) in time.
     is_unread: bool,
     /// The checkpoints that were found pinned when it was opened.
@@ -440,7 +444,7 @@ impl Backend for InFolder {
         attempt: AttemptId,
         revoked: &BTreeSet<Epoch>,
         may_wait: bool,
-    ) -> Result<(), SheafError> {
+    ) -> Result<Freed, SheafError> {
         // A step that fails must not keep the others from freeing what they can.
         let mut freed = match self.begun(attempt) {
             Ok((_, save)) => save.remove_revoked(revoked).await,
@@ -454,7 +458,7 @@ impl Backend for InFolder {
             self.folder.expire_overdue(context.cluster.folder.unwrap_or_default()).await;
             freed = freed.and(self.folder.empty_all_trash().await);
         }
-        evicted.and(freed)
+        evicted.and(freed).map(|()| Freed::All)
     }
 
     async fn finish_expiries(&self) {
@@ -526,6 +530,18 @@ impl Backend for InFolder {
         }
         self.folder.sweep().await.ok();
         removed
+    }
+
+    async fn set_aside(
+        &self,
+        attempt: &Attempt<'_>,
+        name: &FileName,
+        number: Checkpoint,
+        seen: &File,
+    ) -> Result<String, SheafError> {
+        self.record_run(attempt).await?;
+        attempt.retrying(|| self.folder.set_aside(name, number, seen)).await?;
+        Ok(format!("{name}{CHECKPOINTS_SUFFIX}/{SET_ASIDE}/"))
     }
 
     async fn set_pin(

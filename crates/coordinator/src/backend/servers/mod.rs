@@ -17,6 +17,7 @@ use sheaf_format::Stored;
 use super::{Backend, Progress, SaveIntent};
 use crate::attempt::Attempt;
 use crate::client::JOB_NAME;
+use crate::reclaim::Freed;
 use crate::slow_disk::DiskSurvey;
 use crate::task::PlannedTask;
 use crate::{Context, StoreClient, VerifyReport};
@@ -238,7 +239,7 @@ impl Backend for OnServers {
         attempt: AttemptId,
         revoked: &BTreeSet<Epoch>,
         is_first_try: bool,
-    ) -> Result<(), SheafError> {
+    ) -> Result<Freed, SheafError> {
         context.reclaim_for(attempt, revoked, is_first_try).await
     }
 
@@ -306,6 +307,19 @@ impl Backend for OnServers {
         context.retry_catalog(change).await.map_err(in_doubt)??;
         // This spares whatever the checkpoints that are still kept name.
         context.reclaim_removed(&file).await
+    }
+
+    async fn set_aside(
+        &self,
+        attempt: &Attempt<'_>,
+        name: &FileName,
+        number: Checkpoint,
+        seen: &File,
+    ) -> Result<String, SheafError> {
+        let context = attempt.context;
+        let aside = name.set_aside_by(attempt.id)?;
+        context.retry_catalog(|| context.ledger.set_aside(name, number, seen, &aside)).await??;
+        Ok(format!("the file {aside}"))
     }
 
     async fn set_pin(

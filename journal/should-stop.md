@@ -1,0 +1,41 @@
+# Stopping before the time limit
+
+A model asks in every step, so asking must be cheap. And it must not wait for a save in the background: `job.find` took 0.219 s behind one, and 0.004 s otherwise.
+
+| option | verdict |
+| --- | --- |
+| An ordinary call | Calls are numbered, and a job makes one at a time. Each also writes its outcome to the catalog |
+| A second job for the question | Twice the leaders, links and joins, and still a record for each answer |
+| Each rank reads its own clock | No agreement: one rank saves while another computes |
+| **A poll through the same tree, with numbers of its own** | Chosen (`core/tree/poll.rs`). One message up and one down on each edge |
+
+Nothing records a poll. So if the root dies while it answers, some ranks have the answer and others an error. No two have different answers, and the run is lost either way,
+so the former get the error from their next call. Making that exact would take the catalog's write that we set out to avoid.
+
+A poll has state of its own in the leader. In the leader's common state each vote would wake the request of every rank that waits in a save. Pings and the watch for silence begin only after 100 ms.
+
+## What it takes
+
+`regressions/interfaces/stopper.c` asks 2,000 times in a row. These are the medians of its slowest rank, in three runs of a release build on 32 idle cores.
+
+| ranks | nodes | microseconds |
+| ---: | ---: | ---: |
+| 1 | 1 | 117 to 141 |
+| 4 | 1 | 343 to 347 |
+| 16 | 1 | 507 to 517 |
+| 32 | 1 | 617 to 650 |
+| 128, four to a core | 1 | 1,644 to 1,707 |
+| 32 | 8, over loopback | 967 to 1,027 |
+
+The aim was a millisecond on one node. A node of 128 cores was not to be had, and may miss it, since its leader takes each vote by itself.
+
+## The chain
+
+`deploy/job.sbatch` queues itself again if the model leaves a file `continue`. An exit status cannot say that, since `--kill-on-bad-exit` then kills the other ranks, and `srun` reports theirs.
+It requeues, because a new `sbatch` would lose the options of the command line. Submitting the next job in advance would have it start after a `scancel` too.
+
+## The margin
+
+If the job goes on, it needs one more gap and one more save. We allow 1.5 times the longest of each so far, which stays below two of each. The time before the first question is
+left out, since a model's start is not repeated. A job that has neither loaded nor saved knows nothing of its save's length. A fixed guess of minutes would stop short jobs at once,
+so the reserve is a hundredth of the job's time, between 1 s and 240 s.
