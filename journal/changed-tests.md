@@ -5,6 +5,40 @@ That build and the changes named here were steps on the way to 2622b70, and are 
 Most of the folder's checks were then [made strict again](folder-directories.md), and the end of [review 7](review-7.md) says which. The disks of `crawling` still
 take their calls in order.
 
+## A second reading of all changes since 5ba9d2ef
+
+A language model that wrote none of them read the diff of every test that 5ba9d2ef had, and judged it by the rules that have changed. Where this says "run", it used a build of c6736868.
+It ran no Rust test and no simulation. Most changes follow a rule, or are as strict, and their sections say so. These are the others.
+
+| test | what it found | now |
+| --- | --- | --- |
+| `flat_edit_that_sets_the_time_back_is_replaced` | It was deleted, but still fails when run: the owner may make the file writable, and row 36 has no exception for that | restored as an open bug, with a `chmod` first |
+| `a_rank_that_is_given_by_hand_is_for_one_process` | Its refusal went with the ancestors. Run with `SHEAF_RANK=0 SHEAF_SIZE=1` inherited, two ranks of `mpiexec` are each a job of one. 5ba9d2ef refused them | a new bug against row 87. `inherited_rank_and_size_make_each_process_a_job_of_one` holds on 5ba9d2ef, and is expected to fail |
+| `restart_of_all_servers_leaves_no_room_for_a_save` | Its case with no server synced had lost its script | restored unchanged, as `restart_of_all_servers_before_any_sync_leaves_no_room` |
+| `test_the_closes_of_separate_opens_count_once_for_keep` | `SHEAF_UPDATES` hid a change. Without it, one run of three kept 1 and 3, and not 1 and 2. Row 60 still held | a new test asks for row 60 without the setting. **Looser** in the last number, which may be 2 to 5 |
+| `test_paths.py` | A name of 228 bytes, which must be left to MPI, had gone needlessly | restored, and passes |
+| `test_a_job_that_was_given_up_for_dead_commits_nothing` | It ran `sheaf up` before its listing, although it loses no server | restored, and passes |
+| `known.rs` | Two pinned seeds gave way to an excuse for any seed, in every scenario: a late call whose only aggregator crawls, by the fault log. It covers one seed, and one more in each 1,000 | **looser**, and no rule needs it. Not restored, since that bug is open and no simulator was at hand |
+| the recorded check | `SHEAF_UPDATES=*` keeps its assertions, but under faults it no longer runs MPI-IO as it is by default | **looser** until its judge knows provisional closes |
+| the tests of launchers, [below](#with-a-fixed-order-of-launchers) | Nested launches that had to work must now be refused. Two cases that had to be refused must now join: MPICH in a step's first task, and `torchrun` beside a step in an unknown order | **looser**. That is the price of the fixed order, and no published rule asks for it |
+| `late_abort_beside_a_writer_replaces_the_last_save` | It left `open.txt` by asking for a refusal in place of the earlier save, and row 143 was narrowed to match | **looser**. The wrong answer has gone, and the old promise is still not kept |
+| `test_installed.py` | `symbols.txt` lost three functions that `sheaf.h` had declared for the Fortran module | **looser**: row 179 says that the C interface is only added to |
+
+These changes had not been recorded.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `crates/paths/src/tests.rs` | its requests set `is_update`, as `SHEAF_UPDATES` does | the same assertions, for such files only |
+| the simulator's `make_read_only`, `close_image` and `date_after` | they do nothing | only scripts check those three rules |
+| `only_a_task_that_has_begun_again_waits_ever_longer` | it has a new name, and shorter waits, since other tasks' restarts no longer lengthen them | follows a fix |
+| `stuck-long-tasks` | 300 seeds in place of 40, and seed 6 is no longer excused. Nor is seed 1666 of `drafts` | stricter |
+| the simulator's reads after faults in a folder | one rank reads a large file, where twelve did | stricter |
+| `timed-long-calls`, `tight-long-calls`, `timed-silent-node` | new, and expected to fail. The scenarios that they come from ask for the same as before | stricter |
+| `a_kept_arrangement_is_outdated_…` | a gap outdates it, and no longer a block that has moved | follows the fills |
+| `hidden_srun_of_one_task_gets_the_outer_numbers` and the other scripts that have left `open.txt` | they must hold | stricter |
+| `test_a_close_fails_if_…_is_removed`, `test_named_files.py` | they remove the hidden checkpoint, or the signpost, before they go on | as the rules demand |
+| `scripts/test-all` | the scripts may run beside the simulator | the same limits, under more load |
+
 ## Fills, and what Python takes
 
 | test | change | verdict |
@@ -22,15 +56,16 @@ take their calls in order.
 | `components` in `interface.f90` | `cells(2:2)%q` has one cell, and flang takes it for contiguous. gfortran must still refuse it, and other compilers `cells(2:3)%q` | the same under gfortran |
 | `mistakes.py` | `float16` can now be saved, so the type that is refused is `float128` | the same |
 | `a_list_that_means_other_bytes_is_refused` | likewise its unknown type is `int4`, and no longer `bool` | the same |
-| `test_installed.py` | the functions that only the Fortran module calls are declared there, and not in the header | the same |
+| `test_installed.py` | the functions that only the Fortran module calls are declared there, and not in the header. Three of those have gone | see above |
 
 ## With provisional closes and deletes that wait
 
-Their author made these changes, and nobody else has read them yet.
+A language model has read these, and agrees but for the two that are named [above](#a-second-reading-of-all-changes-since-5ba9d2ef). It ran `close_of_an_unfinished_save_…`, `rival_undoes_…`,
+`half_of_a_failed_close_…` and `only_hdf5s_bookkeeping_…` without `SHEAF_UPDATES`. None passed, and each has a close that the rule makes provisional.
 
 | test | what changed | verdict |
 | --- | --- | --- |
-| `Updates` and its two subclasses in `test_path_crashes.py`, `FlatCrashes`, `next_job` in `test_paths.py`, `write` in `test_folder.py`, `close_of_an_unfinished_save_destroys_the_last_one`, `rival_undoes_a_close_in_place`, `pnetcdf_close_beside_a_newer_open_commits_nothing`, `pnetcdf_close_of_one_rank_commits_nothing`, `pnetcdf_close_forgets_its_second_handles_writes`, `half_of_a_failed_close_is_committed_later`, `static_pnetcdf_abort_commits_without_a_pending_write`, `only_hdf5s_bookkeeping_is_excused_at_its_close` | their jobs write a part of a file, and then die, fail, or run beside another. They now set `SHEAF_UPDATES` | the same assertions. `ProvisionalCloses` and `ProvisionalFlatCrashes` kill such a close at each step without the setting |
+| `Updates` and its two subclasses in `test_path_crashes.py`, `FlatCrashes`, `next_job` in `test_paths.py`, `write` in `test_folder.py`, `close_of_an_unfinished_save_destroys_the_last_one`, `rival_undoes_a_close_in_place`, `pnetcdf_close_beside_a_newer_open_commits_nothing`, `pnetcdf_close_of_one_rank_commits_nothing`, `pnetcdf_close_forgets_its_second_handles_writes`, `half_of_a_failed_close_is_committed_later`, `only_hdf5s_bookkeeping_is_excused_at_its_close`, and the new `static_pnetcdf_abort_commits_without_a_pending_write` | their jobs write a part of a file, and then die, fail, or run beside another. They now set `SHEAF_UPDATES` | the same assertions. `ProvisionalCloses` and `ProvisionalFlatCrashes` kill such a close at each step without the setting |
 | `test_the_closes_of_separate_opens_count_once_for_keep` | its closes at one moment set `SHEAF_UPDATES`. Without that, a late one may commit the same bytes again | the same assertions, for fewer programs |
 | the recorded check | its MPI jobs set `SHEAF_UPDATES=*`, since its judge takes each close for a save | the same assertions. It does not exercise provisional closes |
 | `left_by` in `hdf5_endings.py`, `close_of_a_second_hdf5_id_commits_half_a_save`, `librarys_own_sync_commits_half_a_save`, `only_hdf5s_bookkeeping_is_excused_at_its_close`, `small_integers_pass_for_hdf5s_bookkeeping`, `save_that_stops_before_its_first_value_is_committed` | a restart that is refused for an unfinished file removes that, and must then read the older save | as the rule demands. `job_that_ends_well_loses_its_hdf5_save` demands the refusal |
@@ -572,7 +607,7 @@ The model's `Crawl` still has at most two aggregators, where it had three before
 | the three scripts on servers that are named for strands | they miss unless a rank that is no leader has dialled a server | stricter |
 | `stuck_target_hangs_the_read_back_of_a_save`, `short_cut_during_the_read_back_fails_a_long_save` | they no longer excuse their only fault | stricter |
 | `partial_save_and_repair_fill_the_disks` | one save in the middle of a slow repair, in place of five tries by chance. The room is the same | it must always show its bug |
-| `restart_of_all_servers_leaves_no_room_for_a_save` | eight servers have synced, where none had. Each has a slow disk of the guide's size, in place of one shared disk | it must always show its bug. The case with none synced, which failed one run in ten and was allowed to, has no script now |
+| `restart_of_all_servers_leaves_no_room_for_a_save` | eight servers have synced, where none had. Each has a slow disk of the guide's size, in place of one shared disk | it must always show its bug. The case with none synced, which fails one run in ten, has a script of its own |
 | the recorded check's limit on a call | with `--long` alone, it adds twice a save's usual time | unchanged without `--long` |
 
 ## With the read-back, encryption and long saves
@@ -608,7 +643,7 @@ The model's `Crawl` still has at most two aggregators, where it had three before
 
 ## With pins
 
-A checkpoint that was copied into a `FILE.sheaf` no longer expires there. Neither change has had a second reader.
+A checkpoint that was copied into a `FILE.sheaf` no longer expires there. A language model has read these changes, and found that the rule needs them.
 
 | test | change |
 | --- | --- |
@@ -618,7 +653,7 @@ A checkpoint that was copied into a `FILE.sheaf` no longer expires there. Neithe
 
 ## With `H5close` that never commits, and the refusal of stripped programs
 
-These have had no second reader. All are in `regressions/stored`.
+A language model has read these, and found that the rules need all but the change to `late_abort_beside_a_writer_…`. All are in `regressions/stored`.
 
 | test | change | why |
 | --- | --- | --- |
@@ -634,7 +669,7 @@ These have had no second reader. All are in `regressions/stored`.
 
 ## With no write without a copy, and lists that fail the open
 
-These have had no second reader.
+A language model has read these, and found that the rule needs them. One case of `test_paths.py` had gone needlessly, and is back.
 
 | test | change | why |
 | --- | --- | --- |
@@ -652,16 +687,16 @@ These have had no second reader.
 
 ## With signposts and read-only flat files
 
-These have had no second reader yet.
+A language model has read these, and found that the rules need all but the deletion of one script, which is back.
 
 | test | change |
 | --- | --- |
 | `test_named_files.py`, `patterns_as_typed_protect_nothing` | a stored file's path has a signpost, where it had to be free. The second names `segments` |
 | `neighbour_in_a_list_parts_a_name_with_a_space` | it tells a stored file by its `FILE.sheaf`, since that is now at its path too |
 | `lists_with_spaces_or_semicolons` | it names `segments`, and asks whether the bytes are at the path |
-| `flat_edit_in_place_destroys_the_checkpoint` | it edits as the owner and not as root, at three moments, and the edit must be refused. It includes `flat_edit_that_sets_the_time_back_is_replaced`, which is deleted. **Looser** for root and after `chmod u+w` |
+| `flat_edit_in_place_destroys_the_checkpoint` | it edits as the owner and not as root, at three moments, and the edit must be refused. **Looser** for root and after `chmod u+w`, whose edit still costs the checkpoint |
 | `flat_saves_within_a_second_look_alike` | a fault dates all writes alike, so it always shows on the old build. It also deletes the file, and goes back |
-| the scripts of a flat file's mode: `death_within_a_flat_rename_…`, `flat_commit_undoes_…`, `flat_save_undoes_…`, `passing_error_closes_…`, `chmod_within_the_rename_…`, `colleague_who_finishes_…`, `colleagues_copy_…`, `shared_file_changes_its_group_…` | they expect the same mode without the right to write. Where a case only added that right, it changes another |
+| the scripts of a flat file's mode: `death_within_a_flat_rename_…`, `flat_commit_undoes_…`, `flat_save_undoes_…`, `passing_error_closes_…`, `chmod_within_the_rename_…`, `colleague_who_finishes_…`, `colleagues_copy_…`, `private_file_changes_its_group_…` | they expect the same mode without the right to write. Where a case only added that right, it changes another |
 | `going_back_passes_only_the_later_images_…` in `mark.rs` | an image counts from its birth, so more of them are refused as the user's |
 | `roots_restart_closes_the_list_of_arrays` | root makes the owner's copy, since root's older image is closed |
 | `static_pnetcdf_cannot_restart` | it names `segments`, and has a case in `flat` too |

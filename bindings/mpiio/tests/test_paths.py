@@ -417,6 +417,7 @@ class Settings(Writers):
         notice, counts = self.lines(path=NO_ROOM_FOR_A_DRAFT)
         self.assertIn(f"{NO_ROOM_FOR_A_DRAFT} is left to MPI", notice)
         self.assertEqual(counts, "sheaf: 0 files committed, 1 left to MPI")
+        self.assertIn("is left to MPI", self.lines(path="n" * 228)[0])
 
     def test_a_file_that_can_have_no_copy_either_is_refused(self):
         def check_refusal(path):

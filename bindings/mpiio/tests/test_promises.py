@@ -95,8 +95,6 @@ class Promises(Writers, Rig):
         finally:
             os.kill(owner, signal.SIGCONT)
         self.assertEqual(self.close(job)[0], ["io"] * RANKS)
-        # A listing needs a quorum.
-        self.sheaf("up", ".")
         self.assertEqual(self.checkpoints(), {})
 
     def test_a_server_lost_before_the_close_is_made_good_by_it(self):

@@ -64,6 +64,14 @@ class Closes(Rig):
             self.assertEqual(self.contents(how), b"aabbbb")
         self.assertEqual(self.checkpoints(), {"apart": [1, 5], "at-once": [1, 2]})
 
+    def test_provisional_closes_at_one_moment_count_once_for_keep(self):
+        self.build("openmpi")
+        self.write(4, "f", "together", "a", 0)
+        self.write(4, "f", "at-once", "b", 2)
+        self.assertEqual(self.contents("f"), b"aabbbb")
+        # Each of the four closes may use up a number.
+        self.assertIn(self.checkpoints()["f"], [[1, last] for last in range(2, 6)])
+
     def finalizing_leaves(self, how, expected, runs=1):
         (self.dir / "old").write_bytes(b"oooo")
         for mpi in MPIS:
