@@ -9,3 +9,5 @@
 **Fix.** The guard was taken out. [Its successor](crash-in-place-goes-untold.md) gives the copy up to a write that lacks room.
 
 **Test.** `paths/copy_takes_the_room_of_a_file_that_is_left_to_mpi`.
+
+**Later.** [A rule](../refusing-in-place-of-guessing.md) has replaced some or all of this. Scripts that are named here have been [renamed or deleted](../changed-tests.md).

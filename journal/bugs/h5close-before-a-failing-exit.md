@@ -30,3 +30,5 @@ The bytes stay as `FILE.incomplete` or as a draft, and the job says so. Ranks th
 - A store can remove just what was `seen`, so there only the first reason holds.
 
 One way that avoids both is a mark that fails the next open and names the unfinished file. That would be a new stored record.
+
+**Later.** [A rule](../refusing-in-place-of-guessing.md) has replaced some or all of this. Scripts that are named here have been [renamed or deleted](../changed-tests.md).

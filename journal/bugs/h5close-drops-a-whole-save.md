@@ -11,3 +11,5 @@
 **Cost.** The other bug needed another fix.
 
 **Test.** `stored/h5close_drops_the_whole_save_of_a_job_that_ends_well`.
+
+**Later.** [A rule](../refusing-in-place-of-guessing.md) has replaced some or all of this. Scripts that are named here have been [renamed or deleted](../changed-tests.md).

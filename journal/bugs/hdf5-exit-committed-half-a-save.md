@@ -27,3 +27,5 @@ The status comes too late for the first case: the commit needs MPI, and a job th
 **HDF5 is static and the program is stripped** (`stored/stripped_static_hdf5_commits_half_a_save_at_an_exit`). The flag cannot be found, so HDF5's exit handler looks like one of the program's own.
 Refusing every close after an error would drop the emergency saves that such handlers make, which are promised. The same holds for an HDF5 whose library does not export the flag,
 for a static one in a plug-in, and for a static one in a program that is started through `ld.so`.
+
+**Later.** [A rule](../refusing-in-place-of-guessing.md) has replaced some or all of this. Scripts that are named here have been [renamed or deleted](../changed-tests.md).

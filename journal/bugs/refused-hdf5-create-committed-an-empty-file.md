@@ -19,3 +19,5 @@ Nor would `H5Fcreate` on the stack: a tester's handler for HDF5's errors closed 
 
 A static HDF5 has no names in a stripped program or in a plug-in that hides them, [as at an exit](hdf5-exit-committed-half-a-save.md#what-remains)
 (`stored/stripped_static_hdf5_commits_a_refused_create`, expected to fail). Not tried: to drop every blank file of such a program would lose those that it means to save.
+
+**Later.** [A rule](../refusing-in-place-of-guessing.md) has replaced some or all of this. Scripts that are named here have been [renamed or deleted](../changed-tests.md).

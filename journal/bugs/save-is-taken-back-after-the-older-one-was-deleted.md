@@ -14,3 +14,5 @@ Before saves were taken back, it found `2.h5`.
 **Cost.** Half a first save that `H5close` ends stays, with a notice.
 
 **Test.** `stored/save_is_taken_back_after_the_older_one_was_deleted`.
+
+**Later.** [A rule](../refusing-in-place-of-guessing.md) has replaced some or all of this. Scripts that are named here have been [renamed or deleted](../changed-tests.md).

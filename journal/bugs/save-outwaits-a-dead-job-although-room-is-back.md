@@ -1,4 +1,4 @@
-# A save outwaits a dead job although room is back (open)
+# A save outwaits a dead job although room is back
 
 **Found by.** The simulator, in seed 1666 of `drafts`.
 
@@ -6,4 +6,6 @@
 
 **Cause.** By the log, `outwait_silent_attempts` in `coordinator/src/reclaim/silent.rs` waits for a dead job's whole lease, and no write is tried meanwhile.
 
-**Test.** `KNOWN_SEEDS` in `testing/sim/tests/common/known.rs`.
+**Fix.** The wait also ends when other room comes.
+
+**Test.** The scenario `room-returns`, in `testing/sim/tests/seeds.rs`.

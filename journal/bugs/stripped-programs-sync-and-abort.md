@@ -14,3 +14,5 @@ netCDF then returns that error before it removes the file.
 **Test.** `stored/stripped_static_hdf5s_own_sync_commits_half_a_save`, `stored/stripped_static_netcdf_abort_removes_the_last_save`. The second makes netCDF's calls itself, since no static netCDF was to be had.
 
 **Cost.** Such an `nc_abort` returns an error, after which HDF5 1.10 may crash as the program ends. So does that program's own `H5Fclose` of such a file, unless it has flushed it.
+
+**Later.** [A rule](../refusing-in-place-of-guessing.md) has replaced some or all of this. Scripts that are named here have been [renamed or deleted](../changed-tests.md).

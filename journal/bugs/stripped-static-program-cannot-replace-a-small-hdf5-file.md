@@ -13,3 +13,5 @@ Each later close failed, and the restart read the first. It worked before the fi
 **Fix.** Only a file whose root group has nothing in it is taken for an abort.
 
 **Test.** `stored/stripped_static_program_cannot_replace_a_small_hdf5_file`.
+
+**Later.** [A rule](../refusing-in-place-of-guessing.md) has replaced some or all of this. Scripts that are named here have been [renamed or deleted](../changed-tests.md).

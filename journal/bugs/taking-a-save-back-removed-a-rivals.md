@@ -15,3 +15,5 @@
 **Test.** `stored/taking_a_save_back_removes_a_rivals` has the first two causes.
 
 **Cost.** None.
+
+**Later.** [A rule](../refusing-in-place-of-guessing.md) has replaced some or all of this. Scripts that are named here have been [renamed or deleted](../changed-tests.md).
