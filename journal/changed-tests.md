@@ -38,6 +38,7 @@ These changes had not been recorded.
 | `hidden_srun_of_one_task_gets_the_outer_numbers` and the other scripts that have left `open.txt` | they must hold | stricter |
 | `test_a_close_fails_if_…_is_removed`, `test_named_files.py` | they remove the hidden checkpoint, or the signpost, before they go on | as the rules demand |
 | `scripts/test-all` | the scripts may run beside the simulator | the same limits, under more load |
+| the recorded check's new `--long` | c68b741d gave each save one scenario at most, and took out the faults in a join | **lighter** than it began. Scenarios that pile up on one long save have no test |
 
 ## Fills, and what Python takes
 

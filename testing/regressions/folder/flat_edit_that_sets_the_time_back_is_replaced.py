@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-"""Row 36: Sheaf never replaces a DIR/FILE that is not a kept checkpoint's image. A person makes it writable, changes six bytes of it in place,
-and sets its time back, as `touch -r` does. The next save must give CONFLICT and leave the file. The control sets a later time."""
+"""Row 36: Sheaf never replaces a DIR/FILE that is not a kept checkpoint's image. A person makes it writable, changes six bytes of it
+in place, and sets its time back, as `touch -r` does. The next save must give CONFLICT and leave the file.
+The control sets a later time."""
 import os
 
 from trap import CONFLICT, Folder, MiB, image, name, require, save, saves, verdict, whole
