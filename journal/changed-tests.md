@@ -19,6 +19,7 @@ It ran no Rust test and no simulation. Most changes follow a rule, or are as str
 | `test_paths.py` | A name of 228 bytes, which must be left to MPI, had gone needlessly | restored, and passes |
 | `test_a_job_that_was_given_up_for_dead_commits_nothing` | It ran `sheaf up` before its listing, although it loses no server | restored, and passes |
 | `known.rs` | Two pinned seeds gave way to an excuse for any seed, in every scenario: a late call whose only aggregator crawls, by the fault log. It covers one seed, and one more in each 1,000 | **looser**, and no rule needs it. Not restored, since that bug is open and no simulator was at hand |
+| `stuck-long-tasks` | Jobs that write 4,000 files get a quarter of the highest latency, since one rank reads those late | **looser** there, so that no test has a stuck target in that corner. Otherwise stricter |
 | the recorded check | `SHEAF_UPDATES=*` keeps its assertions, but under faults it no longer runs MPI-IO as it is by default | **looser** until its judge knows provisional closes |
 | the tests of launchers, [below](#with-a-fixed-order-of-launchers) | Nested launches that had to work must now be refused. Two cases that had to be refused must now join: MPICH in a step's first task, and `torchrun` beside a step in an unknown order | **looser**. That is the price of the fixed order, and no published rule asks for it |
 | `late_abort_beside_a_writer_replaces_the_last_save` | It left `open.txt` by asking for a refusal in place of the earlier save, and row 143 was narrowed to match | **looser**. The wrong answer has gone, and the old promise is still not kept |
@@ -30,10 +31,7 @@ These changes had not been recorded.
 | --- | --- | --- |
 | `crates/paths/src/tests.rs` | its requests set `is_update`, as `SHEAF_UPDATES` does | the same assertions, for such files only |
 | the simulator's `make_read_only`, `close_image` and `date_after` | they do nothing | only scripts check those three rules |
-| `only_a_task_that_has_begun_again_waits_ever_longer` | it has a new name, and shorter waits, since other tasks' restarts no longer lengthen them | follows a fix |
-| `stuck-long-tasks` | 300 seeds in place of 40, and seed 6 is no longer excused. Nor is seed 1666 of `drafts` | stricter |
 | the simulator's reads after faults in a folder | one rank reads a large file, where twelve did | stricter |
-| `timed-long-calls`, `tight-long-calls`, `timed-silent-node` | new, and expected to fail. The scenarios that they come from ask for the same as before | stricter |
 | `a_kept_arrangement_is_outdated_…` | a gap outdates it, and no longer a block that has moved | follows the fills |
 | `hidden_srun_of_one_task_gets_the_outer_numbers` and the other scripts that have left `open.txt` | they must hold | stricter |
 | `test_a_close_fails_if_…_is_removed`, `test_named_files.py` | they remove the hidden checkpoint, or the signpost, before they go on | as the rules demand |
@@ -701,6 +699,19 @@ A language model has read these, and found that the rules need all but the delet
 | `going_back_passes_only_the_later_images_…` in `mark.rs` | an image counts from its birth, so more of them are refused as the user's |
 | `roots_restart_closes_the_list_of_arrays` | root makes the owner's copy, since root's older image is closed |
 | `static_pnetcdf_cannot_restart` | it names `segments`, and has a case in `flat` too |
+
+## With [seeds that are drawn anew](fresh-seeds.md)
+
+A language model has read these, and agrees, but for one thing: four times the seeds in which to catch an injected bug ask less of the simulator, and not more.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `known.rs`, and its test in `seeds.rs` | both pinned seeds are fixed, and no seed is named. In any scenario, one seed and one more in a thousand may be late if the fault log shows that its only aggregator crawled | stricter by the two seeds, and **looser** by that open bug |
+| `slow_aggregator.rs` | each late call must show that evidence | stricter |
+| `long_calls.rs`, `silent_node.rs` | their old limits are back, in three scenarios that are expected to fail. The looser ones still must hold | stricter |
+| `stuck-long-tasks` | 300 seeds, none excused, and one reader. If a job's cells are ranges of the file, which makes 4,000 files, its latency is now 2.5 ms at most, and not 10. That corner is `lone-reader`, which is expected to fail | stricter, but **looser** in that corner |
+| `closes.rs`, and the searches for injected bugs in `folder.rs` | two to four times the seeds, since some situations were reached by only 5 or 7 | stricter |
+| `only_a_task_that_has_begun_again_waits_ever_longer` | it asked for 768 s after the restarts of ten other tasks, which was the bug. It now asks that only a task's own restarts double its limit | another rule |
 
 ## With late aborts, error handlers and static Fortran variables
 
