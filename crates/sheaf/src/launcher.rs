@@ -6,7 +6,7 @@
 //! - Processes that a launcher has numbered never each become a job of one.
 //! - Two launches never have one name, whatever `SHEAF_JOB` is. One that nothing names is refused.
 
-mod hydra;
+mod ancestors;
 mod known;
 mod precedence;
 mod slurm;
@@ -46,7 +46,26 @@ impl<'a> JobLauncher<'a> {
         let theirs = self.known.map_or(&[][..], |it| it.rank);
         let rank = first_number(self.variable, &[&["SHEAF_RANK"], theirs].concat())?;
         self.require_one_numbering()?;
+        self.require_own_rank()?;
         rank.map(Rank).ok_or_else(|| self.missing("SHEAF_RANK"))
+    }
+
+    /// Fails if all the processes of a launch have inherited one `SHEAF_RANK`, which may say that each is alone.
+    fn require_own_rank(&self) -> Result<(), SheafError> {
+        let Some(launcher) = self.known.filter(|_| self.is_numbered_by_hand()) else {
+            return Ok(());
+        };
+        let setting = format!("SHEAF_RANK={}", (self.variable)("SHEAF_RANK").unwrap_or_default());
+        let has_several = launcher.place(self.variable).1.is_some_and(|size| size > 1);
+        let is_later = |name: &&str| self.is_set(name) && ancestors::predates(&setting, name);
+        if has_several && self.has_numbered(launcher) && launcher.rank.iter().any(is_later) {
+            return Err(Status::Invalid.because(format!(
+                "this process has inherited SHEAF_RANK, and has since been numbered by {}. Unset \
+                 SHEAF_RANK and SHEAF_SIZE, or give each process its own",
+                launcher.name
+            )));
+        }
+        Ok(())
     }
 
     pub fn size(&self) -> Result<u32, SheafError> {
@@ -95,7 +114,7 @@ impl<'a> JobLauncher<'a> {
         if known.kind == Kind::Torch {
             return joined(torch::launch(self.variable, known).into_iter(), ".");
         }
-        let proxy = known.speaks_pmi().then(hydra::control_port).flatten();
+        let proxy = known.speaks_pmi().then(ancestors::hydra_control_port).flatten();
         let ignores_step = self.ignores_step(known);
         let names = known.run.iter().filter(|name| !(ignores_step && **name == "SLURM_STEP_ID"));
         let values = names.filter_map(|name| (self.variable)(name));

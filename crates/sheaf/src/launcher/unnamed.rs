@@ -45,6 +45,6 @@ impl JobLauncher<'_> {
     fn is_hydras_proxy_hidden(&self) -> bool {
         self.is_set("MPI_LOCALNRANKS")
             && !self.is_set("I_MPI_HYDRA_UUID")
-            && hydra::control_port().is_none()
+            && ancestors::hydra_control_port().is_none()
     }
 }
