@@ -139,6 +139,19 @@ pub fn an_id_that_is_out_of_range_or_owned_twice_is_named_on_all_ranks() {
 }
 
 #[test]
+fn a_save_by_a_map_needs_nothing_of_a_file_that_has_been_removed_under_its_job() {
+    let rig = Rig::new();
+    rig.job(1, |job, _| {
+        let map = Map::new(&[2], 1).unwrap();
+        let block = Block::whole("t", Element::Int32, Order::C, &[4]).by_map(&map, 0..1);
+        job.save("f", Checkpoint(1), &[View::new(&block, &[1])]).unwrap();
+        succeeds(&mut rig.sheaf("rm f"));
+        job.save("f", Checkpoint(2), &[View::new(&block, &[2])]).unwrap();
+        assert_eq!(load(job, &Block::whole("t", Element::Int32, Order::C, &[4]), 4), [0, 0, 2, 0]);
+    });
+}
+
+#[test]
 fn maps_work_in_c_as_documented() {
     let rig = crate::c_program::rig_with("testing/e2e/maps.c");
     assert_eq!(succeeds(&mut rig.sheaf("run -n 3 --nodes 2 -- ./program")), "");

@@ -43,6 +43,8 @@ pub struct Plan {
     pub load: Load,
     pub file: String,
     pub buffers: Option<PathBuf>,
+    /// Whether the file is removed before each save, so that none may count on inheriting.
+    pub is_removed_between: bool,
     /// The run whose attempts a baseline writes under.
     pub run: RunId,
     pub rank: Rank,

@@ -130,10 +130,11 @@ impl Application {
     }
 
     fn call(&mut self, call: Call) -> Result<Option<Report>> {
-        let Self { plan: Plan { file, load, .. }, pieces, buffer, .. } = self;
+        let Self { plan: Plan { file, load, is_removed_between, .. }, pieces, buffer, .. } = self;
         match (&mut self.route, call) {
             (Route::Library(job), Call::Save(checkpoint)) => {
-                Ok(Some(job.write_all(file, checkpoint, load.file_size(), pieces, &buffer.0)?))
+                let save = if *is_removed_between { Job::replace_all } else { Job::write_all };
+                Ok(Some(save(job, file, checkpoint, load.file_size(), pieces, &buffer.0)?))
             }
             (Route::Library(job), Call::Restart(checkpoint)) => {
                 let report = job.read_all(file, Some(checkpoint), pieces, buffer.exclusive())?;

@@ -87,6 +87,7 @@ impl<'a> Driver<'a> {
             load: self.load.clone(),
             file: self.args.file.clone(),
             buffers: self.args.buffers.clone(),
+            is_removed_between: self.args.remove_between,
             run: self.machines.broadcast(RunId(fastrand::u64(..)))?,
             rank: Rank::default(),
             size: share.size,

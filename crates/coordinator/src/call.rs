@@ -141,7 +141,8 @@ impl<'a> RunningCall<'a> {
                 let arrays = inventory.contents().clone();
                 let size = arrays.file_size();
                 let unheld = Unheld::of(&inventory);
-                let new = NewCheckpoint { file, number, size, inherit: true, arrays, unheld };
+                let inherit = !unheld.inherits_nothing;
+                let new = NewCheckpoint { file, number, size, inherit, arrays, unheld };
                 let saved = self.save_and_commit(summary, new).await;
                 saved.map_err(|error| match overlap::shared_byte(&error) {
                     Some(offset) => inventory.contents().name_shared_cell(error, offset),

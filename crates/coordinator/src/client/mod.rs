@@ -166,17 +166,6 @@ impl StoreClient {
         self.context.backend.remove(&self.context, name, Some(number), None).await
     }
 
-    /// As [`Self::go_back`], for a caller that has decided on it by a record that it has `seen`.
-    /// Whatever was saved since then stays.
-    pub async fn go_back_from(
-        &self,
-        name: &FileName,
-        seen: &File,
-        number: Checkpoint,
-    ) -> Result<(), SheafError> {
-        self.context.backend.remove(&self.context, name, Some(number), Some(seen)).await
-    }
-
     /// Removes checkpoint `number` of a file, which must not be the newest. It then counts as expired.
     pub async fn remove_one(&self, name: &FileName, number: Checkpoint) -> Result<(), SheafError> {
         self.context.backend.remove_one(&self.context, name, number).await

@@ -15,6 +15,8 @@ pub struct Unheld {
     afresh: Vec<ByteRange>,
     /// The arrays that have a fill value, in order.
     fills: Vec<Fill>,
+    /// Whether every array is one of those that inherit nothing, or is replicated.
+    pub inherits_nothing: bool,
 }
 
 impl Unheld {
@@ -23,14 +25,17 @@ impl Unheld {
     pub fn of(inventory: &Inventory) -> Self {
         let contents = inventory.contents();
         let mut afresh = Vec::new();
+        let mut inherits_nothing = true;
         for ((array, offset), holders) in contents.iter().zip(&inventory.holders) {
             let Held::InBlocks { cells, is_mapped, .. } = holders.held else { continue };
             let is_omitted = holders.ranks < inventory.ranks;
             if array.bytes() > 0 && (is_mapped || (is_omitted && cells < array.cells())) {
                 afresh.push(ByteRange::at(offset, array.bytes()));
+            } else {
+                inherits_nothing &= array.bytes() == 0;
             }
         }
-        Self { afresh, fills: fills_of(contents) }
+        Self { afresh, fills: fills_of(contents), inherits_nothing }
     }
 
     /// What the save is to inherit of the image `old`, in a file of `size` bytes that it does not cover.
