@@ -12,7 +12,8 @@ It ran no Rust test and no simulation. Most changes follow a rule, or are as str
 
 | test | what it found | now |
 | --- | --- | --- |
-| `flat_edit_that_sets_the_time_back_is_replaced` | It was deleted, but still fails when run: the owner may make the file writable, and row 36 has no exception for that | restored as an open bug, with a `chmod` first |
+| `flat_edit_that_sets_the_time_back_is_replaced` | It was deleted, but still fails when run: the owner may make the file writable, and row 36 has no exception for that | deleted after all. The rule for a flat file is that it is read-only, and row 36 now has the exception. This is **looser** for root, and after `chmod u+w` |
+| `rm_fails_beside_a_writer_that_takes_all_room` | its writer raced with `rm`, and under load lost 20 times in a row. A fault now takes the room before each call that needs any. No second reader | it must always show its bug |
 | `a_rank_that_is_given_by_hand_is_for_one_process` | Its refusal went with the ancestors. Run with `SHEAF_RANK=0 SHEAF_SIZE=1` inherited, two ranks of `mpiexec` are each a job of one. 5ba9d2ef refused them | a new bug against row 87. `inherited_rank_and_size_make_each_process_a_job_of_one` holds on 5ba9d2ef, and is expected to fail |
 | `restart_of_all_servers_leaves_no_room_for_a_save` | Its case with no server synced had lost its script | restored unchanged, as `restart_of_all_servers_before_any_sync_leaves_no_room` |
 | `test_the_closes_of_separate_opens_count_once_for_keep` | `SHEAF_UPDATES` hid a change. Without it, one run of three kept 1 and 3, and not 1 and 2. Row 60 still held | a new test asks for row 60 without the setting. **Looser** in the last number, which may be 2 to 5 |
