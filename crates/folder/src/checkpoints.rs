@@ -56,7 +56,7 @@ pub(super) fn is_damage(error: &SheafError) -> bool {
 
 /// Takes a `look`, and another if that is denied. A file system may deny one in passing, and what is
 /// taken for closed is left out of a listing.
-async fn twice_if_denied<T, F: Future<Output = Result<T, SheafError>>>(
+pub(super) async fn twice_if_denied<T, F: Future<Output = Result<T, SheafError>>>(
     look: impl Fn() -> F,
 ) -> Result<T, SheafError> {
     match look().await {

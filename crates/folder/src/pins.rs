@@ -22,6 +22,7 @@ use sheaf_core::{Checkpoint, FileName, SheafError, Status};
 use sheaf_format::folder::to_file;
 
 use super::change::Change;
+use super::checkpoints::twice_if_denied;
 use super::objects::for_all;
 use super::{Checkpoints, Folder, Save};
 
@@ -76,7 +77,7 @@ impl Checkpoints {
         };
         let described = directories.iter().map(|found| found.description.as_ref().ok().cloned());
         let standing = async |description: Option<Description>| match description {
-            Some(description) => self.standing_of(&description).await,
+            Some(description) => twice_if_denied(|| self.standing_of(&description)).await,
             None => Ok(Standing::Unplaced),
         };
         let standings = for_all(Vec::from_iter(described), standing).await?;
