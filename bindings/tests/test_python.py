@@ -145,6 +145,13 @@ class Python(ClusterTest):
         self.job.load_into("f", {"a": [west, east]})
         assert_equal(room, whole)
 
+    def test_a_load_into_views_leaves_padding_alone_that_is_another_blocks_cells(self):
+        whole, room = np.arange(1.0, 9.0).reshape(2, 4), np.zeros((2, 8))
+        self.job.save("f", 1, {"a": whole})
+        maps = sheaf.Map([0, -1, 2, -1]), sheaf.Map([-1, 1, -1, 3])
+        self.job.load_into("f", {"a": [sheaf.Block(room[:, ::2], (2, 4), map=cells, axis=1) for cells in maps]})
+        assert_equal(room[:, ::2], whole)
+
     def test_a_path_serves_as_a_name(self):
         name, cells = Path("run") / "f", np.zeros(2)
         sheaf.save(name, 1, {"a": np.ones(2)})

@@ -1,7 +1,7 @@
 """Numpy arrays as blocks."""
 
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -168,6 +168,8 @@ def _mapped(name: str, block: Block, cells: Map) -> NativeBlock:
     if any(length < 0 for length in shape):
         raise ValueError(f"its array {name} has a negative extent")
     mapping = native_mapping(name, cells, block.axis, shape, staged.cells.shape)
+    _, first_axis, _ = mapping
+    staged = replace(staged, interior=(*[slice(None)] * first_axis, cells._filled))
     zeros = [0] * len(shape)
     return NativeBlock(name, element, block.order == "F", shape, None, (zeros, zeros), staged.memory(), staged, mapping)
 

@@ -4,7 +4,7 @@ import operator
 from collections.abc import Sequence
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from . import _native
 
@@ -20,6 +20,8 @@ class Map:
         # A mistake is kept for the call, so that all ranks learn of it and none is left waiting.
         self._made: _native.Map | Exception
         self._length = 0
+        # Where its padding is not.
+        self._filled: slice | NDArray[np.bool_] = slice(None)
         try:
             self._made = self._make(ids, owned)
         except (TypeError, ValueError, OverflowError, MemoryError) as error:
@@ -35,6 +37,8 @@ class Map:
         count = given.size if owned is None else operator.index(owned)
         if count < 0:
             raise ValueError(f"owns {count} cells")
+        if given.size and given.min() < 0:
+            self._filled = given >= 0
         return _native.Map(np.require(given, np.int64, ["C", "A"]).data, count)
 
     def __len__(self) -> int:

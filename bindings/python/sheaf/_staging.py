@@ -7,6 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 Order: TypeAlias = Literal["C", "F"]
+# An index of the cells that a load fills, which leaves out a halo, or a map's padding.
+Interior: TypeAlias = tuple[slice | NDArray[np.bool_], ...]
 
 
 class HasDLPack(Protocol):
@@ -40,11 +42,10 @@ class Staged:
 
     original: NDArray[Any]
     cells: NDArray[Any]
-    # Where its halo is not.
-    interior: tuple[slice, ...]
+    interior: Interior
 
     @classmethod
-    def of(cls, data: NDArray[Any], order: Order, interior: tuple[slice, ...] = ()) -> "Staged":
+    def of(cls, data: NDArray[Any], order: Order, interior: Interior = ()) -> "Staged":
         """This copies only a view with gaps, or an array of the other order or byte order."""
         native = data.dtype if data.dtype.isnative else data.dtype.newbyteorder("=")
         cells = np.asarray(data, native, order)
@@ -58,6 +59,6 @@ class Staged:
         return self.cells.ravel("K").view(np.uint8).data
 
     def hand_back(self) -> None:
-        """Follows a load. The halo is left alone, since it may be the cells of another block."""
+        """Follows a load. Halo and padding are left alone, since they may be the cells of another block."""
         if self.cells is not self.original:
             self.original[self.interior] = self.cells[self.interior]
