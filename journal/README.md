@@ -99,6 +99,8 @@ Older entries use words that the code has since dropped:
 | [flat-name](flat-name.md) | `DIR/FILE` is replaced only if a link, a mark or its bytes show that it is Sheaf's own |
 | [work-beside-checkpoints](work-beside-checkpoints.md) | A file's turn and saves lie in `FILE.sheaf/.work`, which ends the search for nested stores |
 | [undoubted-checkpoints](undoubted-checkpoints.md) | Only a checkpoint that is not in doubt counts towards `keep` |
+| [pins](pins.md) | A pin is in the checkpoint's record, and a description says in which directories it was committed |
+| [resuming](resuming.md) | The ranks try each checkpoint in turn, and the job's first save sets the damaged ones aside |
 | [late-expiry](late-expiry.md) | A large checkpoint's expiry follows the outcome, and the nodes check what a save inherits |
 | [looking-first](looking-first.md) | A stored file shows at its path: flat by default, or a signpost, and a look that finds nothing asks the store |
 | [flat-rights](flat-rights.md) | A flat file takes its rights as it is replaced |
@@ -150,6 +152,7 @@ Older entries use words that the code has since dropped:
 | [one-machine-interface](one-machine-interface.md) | Async code reaches the machine through one trait, so the simulator runs what ships |
 | [fs-crate](fs-crate.md) | The file system has a crate of its own, and the simulator skips none of its calls |
 | [simulator](simulator.md) | Seeded faults in virtual time, which strike at steps of the protocol |
+| [fresh-seeds](fresh-seeds.md) | No test names a seed. What fresh seeds found, and how an open bug is recognised by its evidence |
 | [model-and-fuzzing](model-and-fuzzing.md) | An exhaustive model of commit, fencing and reclaiming, and fuzzers for the decoders |
 | [chaos](chaos.md) | Real processes under faults, judged only by what their clients recorded |
 | reviews [1](review-1.md), [2](review-2.md), [3](review-3.md), [4](review-4.md), [5](review-5.md), [6](review-6.md), [7](review-7.md), [8](review-8.md), [9](review-9.md) | What people who wrote none of the code found |
