@@ -7,7 +7,7 @@ use sheaf_core::{SheafError, Status};
 use sheaf_net::os::variables;
 
 use super::known::Kind;
-use super::{JobLauncher, hydra};
+use super::{JobLauncher, ancestors};
 
 impl JobLauncher<'_> {
     /// Fails if a job of `size` ranks could be joined by ranks of another launch.
