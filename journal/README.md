@@ -126,6 +126,7 @@ Older entries use words that the code has since dropped:
 | [background](background.md) | A save in the background is the ordinary call, on a thread |
 | [mpiio](mpiio.md) | An open file is a hidden draft, which the close commits |
 | [mpiio-small-calls](mpiio-small-calls.md) | Each rank gathers its writes and stores its own segments, so a write is not a commit |
+| [review-of-mpiio-rules](review-of-mpiio-rules.md) | What a tester found where provisional closes, deletes, looks and pins meet |
 | [provisional-closes](provisional-closes.md) | A close that leaves old bytes, a delete and an unfinished file all wait for the job to end well |
 | [mpiio-closes](mpiio-closes.md) | Every close commits, by joining its own draft a second time; the engine leaves the binding |
 | [mpiio-rules](mpiio-rules.md) | A thread in rank 0 serves the shared pointer, atomic mode and nonblocking collectives |

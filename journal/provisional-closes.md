@@ -24,6 +24,7 @@ The price is that the first save in several opens stays provisional until the ne
 
 An ordinary path has no record of who wrote it. So there a save that *begins* by adding bytes to another job's file is taken to continue that job's save.
 It stays provisional, and if its later closes add nothing, the next save's first close can pass for its end. A stored file knows its job, and has this gap only within one.
+So has a path whose first open is by all ranks, since they tell each other whether any has changed the file before.
 A note after every close by some ranks would narrow it as far for paths, but would leave a directory beside each file of a job that saves one file for each rank.
 
 ## Knowing which bytes were written

@@ -32,10 +32,11 @@ int remove(const char *path) {
     return 0;
 }
 
+/* MPI may look for files of its own while the store is asked. */
+static _Thread_local bool is_looking;
+
 /* After a call that has failed with errno: whether `path` is a stored file, and `is_asking` says that a library wants to know. */
 static bool exists_for(bool is_asking(void), const char *path) {
-    /* MPI may look for files of its own meanwhile. */
-    static _Thread_local bool is_looking;
     if (errno != ENOENT || is_looking || !(sheaf_name(path) || getenv("SHEAF_FILES"))) return false;
     is_looking = true;
     bool exists = is_asking() && is_in_store(path);
@@ -49,19 +50,33 @@ static bool is_netcdf_creating(void) {
     return is_within(&netcdf_create);
 }
 
+/* A flat file or a signpost stays at its path while the file is hidden from the job that has deleted it. */
+static bool is_hidden_from_netcdf(const char *path) {
+    if (is_looking || rank_process != getpid() || !getenv("SHEAF_FILES")) return false;
+    is_looking = true;
+    bool is_hidden = is_netcdf_creating() && is_missing_from_store(path);
+    is_looking = false;
+    return is_hidden;
+}
+
 /* For NC_NOCLOBBER, netCDF tries whether the path can be opened. `found` is the result of that. */
-static FILE *or_stored_file(FILE *found, const char *path) {
-    return !found && exists_for(is_netcdf_creating, path) ? NEXT(fopen)("/dev/null", "r") : found;
+static FILE *as_in_store(FILE *found, const char *path, bool only_reads) {
+    if (!found) return exists_for(is_netcdf_creating, path) ? NEXT(fopen)("/dev/null", "r") : NULL;
+    if (!only_reads || !is_hidden_from_netcdf(path)) return found;
+    fclose(found);
+    errno = ENOENT;
+    return NULL;
 }
 
 #define OPEN_STREAM(function)                                                                      \
     FILE *asked_##function(const char *path, const char *mode) __asm__(#function);                 \
     FILE *asked_##function(const char *path, const char *mode) {                                   \
+        const char *asked = path;                                                                  \
         FILE *found = NEXT(function)(path, mode);                                                  \
         bool only_reads = mode[0] == 'r' && !strchr(mode, '+');                                    \
         if (!found && only_reads && has_stand_in(&path, __builtin_return_address(0)))              \
-            return NEXT(function)(path, mode);                                                     \
-        return or_stored_file(found, path);                                                        \
+            found = NEXT(function)(path, mode);                                                    \
+        return as_in_store(found, asked, only_reads);                                              \
     }
 
 OPEN_STREAM(fopen)

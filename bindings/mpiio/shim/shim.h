@@ -538,6 +538,8 @@ void check_early_looks(void);
 int open_to_look(const char *path, MPI_File *handle);
 /* Whether the path leads to a stored file that is known to exist. */
 bool is_in_store(const char *path);
+/* Whether it leads to one that is known not to exist, for this job. */
+bool is_missing_from_store(const char *path);
 /* Whether this thread's open of a stored file has failed in place of such a call, which would call
  * no error handler. */
 bool is_answer_for_pnetcdf(int class);

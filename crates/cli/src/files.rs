@@ -89,6 +89,9 @@ struct ListedCheckpoint {
     /// Why it does not expire.
     #[serde(skip_serializing_if = "Option::is_none")]
     pinned: Option<Pin>,
+    /// Whether its close through MPI-IO has overwritten only a part of an earlier save.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    partly_rewritten: bool,
     report: Report,
     #[serde(flatten, serialize_with = "as_arrays_and_attributes")]
     contents: Contents,
@@ -165,6 +168,7 @@ impl ListedCheckpoint {
             stored: kept.declared.saturating_sub(kept.report.shrinkage),
             committed: humantime::format_rfc3339_seconds(show::date(kept.time)).to_string(),
             pinned: kept.pin,
+            partly_rewritten: kept.may_be_mixed(),
             report: *kept.report.clone(),
             arrays_unreadable: contents.as_ref().err().map(|why| why.message.clone()),
             contents: contents.unwrap_or_default(),
@@ -226,6 +230,7 @@ impl fmt::Display for Listing {
         show::table(["FILE", "CHECKPOINT", "SIZE", "DECLARED", "COMMITTED", "STORED"], rows)
             .fmt(formatter)?;
         self.files.iter().try_for_each(|file| file.show_pins(formatter))?;
+        self.files.iter().try_for_each(|file| file.show_mixes(formatter))?;
         for DamagedCheckpoint { reason, .. } in self.files.iter().flat_map(|file| &file.damaged) {
             write!(formatter, "\nWarning: {reason}")?;
         }
@@ -242,6 +247,15 @@ impl ListedFile {
             write!(formatter, "\n{} {}: {}", self.name, numbers.join(", "), alike[0].1)?;
         }
         Ok(())
+    }
+
+    fn show_mixes(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mixes = self.checkpoints.iter().filter(|it| it.partly_rewritten);
+        let numbers = Vec::from_iter(mixes.map(|it| it.number.to_string())).join(", ");
+        if numbers.is_empty() {
+            return Ok(());
+        }
+        write!(formatter, "\n{} {numbers}: only partly rewritten, so may mix two saves", self.name)
     }
 
     /// Shows each list of arrays once, under the checkpoints that have it, and then their attributes.
@@ -319,8 +333,7 @@ impl Remove {
         let CommandClient { runtime, store, .. } = &client;
         if let Some(number) = self.after {
             runtime.block_on(store.go_back(&self.file, Checkpoint(number)))?;
-            // Its close may have been provisional, and the user has now chosen it. If this fails, the next open says so.
-            runtime.block_on(store.accept(&self.file)).ok();
+            runtime.block_on(store.settle_chosen(&self.file));
             return Ok(());
         }
         if let Some(number) = self.checkpoint {

@@ -18,6 +18,9 @@ impl Attempt<'_> {
         purpose: Purpose,
     ) -> Result<Vec<KeptCheckpoint>, SheafError> {
         let holds = self.context.backend.open(self, file, purpose).await?;
+        if purpose == Purpose::Load(None) && file.draft_owner().is_none() {
+            holds.iter().try_for_each(|newest| newest.check_settled(file))?;
+        }
         self.source = holds.last().map(|held| held.root.dir.clone()).unwrap_or_default();
         self.context.host.step(Step::Opened).await;
         Ok(holds)

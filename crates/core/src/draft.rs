@@ -337,7 +337,8 @@ impl DraftStart<'_> {
     fn check_no_other_job(&self, base: &KeptCheckpoint) -> Result<(), SheafError> {
         let Some(own) = self.job else { return Ok(()) };
         let is_another = |job: Option<RunId>| job.is_some_and(|job| job != own.id);
-        let only_saves = self.flags.create && !self.flags.may_restart;
+        // An exclusive creation is meant to destroy nothing. h5py's mode "a" tries one after any failed open.
+        let only_saves = self.flags.create && !self.flags.may_restart && !self.flags.exclusive;
         if is_another(base.deleter()) && !only_saves {
             return Err(base.refusal_as_deleted(self.real));
         }

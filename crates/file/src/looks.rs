@@ -17,6 +17,7 @@ use sheaf_core::records::File;
 use sheaf_fs::{Signpost, within_from};
 
 use crate::Result;
+use crate::incomplete::find_incomplete;
 use crate::session::session;
 
 fn is_taken(signpost: &Signpost) -> bool {
@@ -106,7 +107,7 @@ pub fn second_look(name: &FileName) -> Option<PathBuf> {
         file_path(name).ok()?;
     }
     let record = match session.wait(session.store().file_to_read(name)) {
-        Ok(record) if record == File::default() => return None,
+        Ok(record) if record == File::default() => return stand_in_for_unfinished(name),
         Ok(record) => record,
         Err(why) => return Some(unless_known(name, &why)),
     };
@@ -114,6 +115,14 @@ pub fn second_look(name: &FileName) -> Option<PathBuf> {
     // Every rank may be looking, so a flat file is put back only by the open that follows.
     let places = [Some(signpost.path().to_owned()), image_of(session, &record)];
     Some(places.into_iter().flatten().find(|path| path.exists()).unwrap_or_else(Signpost::stand_in))
+}
+
+/// A program takes a file for saved that it has left unfinished and has then ended well. Its open will say so.
+fn stand_in_for_unfinished(name: &FileName) -> Option<PathBuf> {
+    match find_incomplete(name, 0) {
+        Ok(found) => found.filter(|it| it.is_newer).map(|_| Signpost::stand_in()),
+        Err(why) => Some(unless_known(name, &why)),
+    }
 }
 
 /// The program's open then fails, where an answer of no would have made it start from nothing.

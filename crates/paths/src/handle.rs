@@ -830,14 +830,22 @@ impl Handle {
             }
             return Ok(Ended::default());
         }
-        let [has_changed, is_unsynced, has_lacked_room] =
-            comm.any_each([self.has_changed, self.is_unsynced, self.has_lacked_room]);
+        let is_known = provisional::may_have_changed(&self.place);
+        let [has_changed, is_unsynced, has_lacked_room, is_known] =
+            comm.any_each([self.has_changed, self.is_unsynced, self.has_lacked_room, is_known]);
+        if has_changed {
+            provisional::note_change(&self.place);
+        }
         let loss = comm.agree(self.loss().map_or(Ok(()), |kind| Err(kind.because(""))));
         let is_abort = ending == Ending::Abort;
         let undo = self.undo.take().filter(|_| is_abort);
         // Once the bytes are back, nothing is left to abort. Only the leader knows that.
         let ending = if undo.is_some() { Ending::Commit } else { ending };
-        let edits = (has_changed && !is_abort).then(|| self.edits.of_all(comm));
+        let mut edits = (has_changed && !is_abort).then(|| self.edits.of_all(comm));
+        // Edits that are empty must stay so, or the close would count as one that has written.
+        if let Some(edits) = edits.as_mut().filter(|edits| **edits != Edits::default()) {
+            edits.is_jobs_first = self.is_whole_job && !is_known;
+        }
         let undone = undo.map_or(Ok(()), |undo| undo.apply(&self.place));
         let changes = if let Err(Error { kind, .. }) = undone {
             Changes::Flawed(kind, "it was emptied in place, and its bytes could not be put back")

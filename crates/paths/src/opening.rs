@@ -420,7 +420,7 @@ fn decide(
         Ok(())
     };
     check_for_loss()?;
-    let checked = check_other_jobs(place, request.job, request.may_restart);
+    let checked = check_other_jobs(place, request.job, request.may_restart, request.is_exclusive);
     match checked.and_then(|()| outdated::check_no_missed_write(place, request.job)) {
         Err(error) if error.kind == ErrorKind::Io && setbacks.allows_a_fault() => {
             return Ok(Decision::TryAgain);

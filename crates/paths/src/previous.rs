@@ -22,17 +22,27 @@ use crate::{deleted, earlier, guard, outdated, provisional, replaced, unfinished
 /// # Errors
 /// Also if that cannot be found out.
 pub fn check_no_other_copy(place: &Place, job: u64) -> Result<()> {
-    check_other_jobs(place, job, false)
+    check_other_jobs(place, job, false, false)
 }
 
 /// As [`check_no_other_copy`]. An open that `may_restart` also fails if it would miss the last save.
-pub fn check_other_jobs(place: &Place, job: u64, may_restart: bool) -> Result<()> {
+///
+/// One that `is_exclusive` is meant to destroy nothing, so it fails if its commit would take a deleted file's
+/// bytes. h5py's mode "a" tries one after any failed open.
+pub fn check_other_jobs(
+    place: &Place,
+    job: u64,
+    may_restart: bool,
+    is_exclusive: bool,
+) -> Result<()> {
     let notes = match insist(|| place.list_notes()) {
         Err(error) if is_unusable_place(&error) => return Ok(()),
         listed => listed?,
     };
-    if may_restart {
+    if may_restart || is_exclusive {
         deleted::check(place, job, &notes)?;
+    }
+    if may_restart {
         unfinished::check(place, &notes)?;
         unfinished::check_own(place, guard::owner(job), &notes)?;
     }

@@ -7,6 +7,7 @@
 //! The closes of handles that overlap count as one, since the job's [copy](crate::previous) covers those.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
 use std::sync::{Mutex, PoisonError};
@@ -42,6 +43,28 @@ pub fn remember(place: &Place, progress: Progress) {
     remembered.retain(|(path, _)| *path != place.path);
     remembered.truncate(MOST_REMEMBERED - 1);
     remembered.push_front((place.path.clone(), progress));
+}
+
+/// The files that this process has changed, by a hash of their paths. Once it is full, any file may be among them.
+static CHANGED: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
+const MOST_CHANGED: usize = 1 << 16;
+
+fn hash_of(place: &Place) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(&place.path)
+}
+
+/// Follows a close in which this process has had a part, and which has changed the file.
+pub fn note_change(place: &Place) {
+    let mut changed = CHANGED.lock().unwrap_or_else(PoisonError::into_inner);
+    if changed.len() < MOST_CHANGED {
+        changed.insert(hash_of(place));
+    }
+}
+
+/// If this is false on all the job's ranks, the file holds another job's save.
+pub fn may_have_changed(place: &Place) -> bool {
+    let changed = CHANGED.lock().unwrap_or_else(PoisonError::into_inner);
+    changed.len() == MOST_CHANGED || changed.contains(&hash_of(place))
 }
 
 fn read_note(place: &Place, job: u64) -> io::Result<Option<Progress>> {
@@ -98,8 +121,12 @@ pub fn count(
     let recalled = old_version.and_then(|version| recall(place, job, version));
     let mut save =
         recalled.filter(|it| it.is_provisional() == was_provisional).unwrap_or_else(|| {
-            // Another process of the job may have begun the file, and have left no note.
-            let phase = if was_provisional { Phase::Rewriting } else { Phase::Whole };
+            let phase = match (was_provisional, draft.edits.is_jobs_first) {
+                (true, _) => Phase::Rewriting,
+                (false, true) => Phase::Found,
+                // Another process of the job may have begun the file, and have left no note.
+                (false, false) => Phase::Whole,
+            };
             Save::of_size(phase, old_version.map_or(0, |version| version.size))
         });
     let mut verdict = save.close(&draft.edits, new.size);

@@ -9,6 +9,7 @@
  *   first-ends         has rank 0 finalize and return at once         wait   waits for a file named go
  *   shut               calls H5close                                   again  makes anew the settings that H5close has closed
  *   respell            uses the path $SPELLING from then on
+ *   look               prints whether the file system has the file
  * With EARLY set, HDF5 starts before MPI, and so closes nothing in MPI_Finalize. */
 #include <hdf5.h>
 #include <stdio.h>
@@ -67,6 +68,7 @@ static void take_steps(void) {
         if (IS("create")) create();
         if (IS("open") || IS("show")) file = H5Fopen(path, IS("open") ? H5F_ACC_RDWR : H5F_ACC_RDONLY, settings);
         if (IS("respell")) path = getenv("SPELLING");
+        if (IS("look") && rank == 0) printf(access(path, F_OK) == 0 ? "there" : "absent");
         if (IS("a") || IS("b")) move(step, 1);
         if (IS("note")) H5Aclose(H5Acreate(file, "note", H5T_NATIVE_INT, H5Screate(H5S_SCALAR), H5P_DEFAULT, H5P_DEFAULT));
         if (IS("show") && file >= 0) move("a", 0), move("b", 0);

@@ -1,6 +1,7 @@
 /* netcdf_last_steps FILE VALUE STEP...   All ranks take these steps, and then finalize MPI.
  *   create          makes a file of the variables a and b: in netCDF-4, or WITH_PNETCDF and NC_SHARE
- *   a, b            write VALUE to that variable         show   prints both         enddef, redef, sync, close */
+ *   a, b            write VALUE to that variable         show   prints both         enddef, redef, sync, close
+ *   delete          rank 0 deletes the file              noclobber   applies to the creations that follow */
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -9,7 +10,7 @@
 #ifdef WITH_PNETCDF
 #include <pnetcdf.h>
 #define CALL(name) ncmpi_##name
-#define create(path, file) ncmpi_create(MPI_COMM_WORLD, path, NC_SHARE, MPI_INFO_NULL, file)
+#define create(path, file) ncmpi_create(MPI_COMM_WORLD, path, NC_SHARE | clobbering, MPI_INFO_NULL, file)
 #define open(path, file) ncmpi_open(MPI_COMM_WORLD, path, NC_NOWRITE, MPI_INFO_NULL, file)
 #define put ncmpi_put_var_int_all
 #define get ncmpi_get_var_int_all
@@ -17,7 +18,7 @@
 #include <netcdf.h>
 #include <netcdf_par.h>
 #define CALL(name) nc_##name
-#define create(path, file) nc_create_par(path, NC_NETCDF4, MPI_COMM_WORLD, MPI_INFO_NULL, file)
+#define create(path, file) nc_create_par(path, NC_NETCDF4 | clobbering, MPI_COMM_WORLD, MPI_INFO_NULL, file)
 #define open(path, file) nc_open_par(path, NC_NOWRITE, MPI_COMM_WORLD, MPI_INFO_NULL, file)
 #define put nc_put_var_int
 #define get nc_get_var_int
@@ -31,9 +32,12 @@ static void check(int status) {
 
 int main(int count, char **words) {
     MPI_Init(&count, &words);
-    int rank, file, value = atoi(words[2]);
+    int rank, file, clobbering = NC_CLOBBER, value = atoi(words[2]);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     for (char **step = words + 3; *step; step++) {
+        if (IS("noclobber")) clobbering = NC_NOCLOBBER;
+        if (IS("delete") && rank == 0) check(MPI_File_delete(words[1], MPI_INFO_NULL));
+        if (IS("delete")) MPI_Barrier(MPI_COMM_WORLD);
         if (IS("create")) check(create(words[1], &file));
         if (IS("show")) check(open(words[1], &file));
         for (int variable = 0; variable < 2; variable++) {

@@ -4,12 +4,15 @@
  *   rank:V:R     rank R opens the file by itself, and writes its part of each field through a view with gaps
  *   delete       rank 0 deletes the file                  show         prints the first byte of each part
  *   crash        all ranks die                            fail:0:R     rank R exits with 1 after MPI_Finalize
+ *   look         prints "cold" unless the file system has the file, and is otherwise `show`
+ *   quit         all ranks finalize, and leave by _exit(0)
  * SAVER_PART is the size of a part. */
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
 
 enum { FIELDS = 3, SAVING = MPI_MODE_CREATE | MPI_MODE_WRONLY };
 static int rank, ranks, part = 4096;
@@ -80,6 +83,8 @@ int main(int count, char **words) {
         sscanf(words[index], "%15[a-z]:%d:%d", word, &value, &number);
         memset(bytes, value, part);
         if (!strcmp(word, "show")) show();
+        else if (!strcmp(word, "look")) access(path, F_OK) == 0 ? show() : (void)printf(rank ? "" : "cold");
+        else if (!strcmp(word, "quit")) _exit(MPI_Finalize());
         else if (!strcmp(word, "crash")) raise(SIGKILL);
         else if (!strcmp(word, "fail")) status = rank == number;
         else if (!strcmp(word, "whole")) save_together(word, 0, FIELDS);

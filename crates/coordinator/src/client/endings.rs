@@ -66,6 +66,11 @@ impl StoreClient {
         }
     }
 
+    /// Follows [`Self::go_back`], so that jobs may open the checkpoint that it has reached, unless that is a mix.
+    pub async fn settle_chosen(&self, file: &FileName) {
+        self.context.for_job().settle_chosen(file).await
+    }
+
     /// Lets every job open `file` as it is, although the last to change or delete it has not ended well.
     pub async fn accept(&self, file: &FileName) -> Result<(), SheafError> {
         let kept = self.marked_newest(file).await?.ok_or_else(|| no_such_file(file))?;
@@ -75,6 +80,17 @@ impl StoreClient {
 }
 
 impl Context {
+    /// Follows going back to a checkpoint of `file`. If its close was provisional, the user has now chosen it.
+    /// But a number does not show that it is a mix, as one that `SHEAF_KEEP_EVERY` has pinned may be.
+    pub(crate) async fn settle_chosen(&self, file: &FileName) {
+        // If this fails, the next open says what to do.
+        let Ok(Some(kept)) = self.backend.marked_newest(self, file).await else { return };
+        let is_undecided = kept.awaited_job().is_some() || kept.deleter().is_some();
+        if is_undecided && !kept.may_be_mixed() {
+            self.backend.mark(self, file, &kept, Mark::Settled).await.ok();
+        }
+    }
+
     /// Removes a `file` whose `deleted` checkpoint is still its newest.
     async fn remove_deleted(
         &self,

@@ -139,7 +139,13 @@ impl StoreClient {
         if file == File::default() {
             self.context.backend.refuse_unimported(&self.context, name).await?;
         }
-        Ok(file.begin(name, Purpose::Load(number))?.remove(0))
+        let kept = file.begin(name, Purpose::Load(number))?.remove(0);
+        if number.is_none() && kept.is_provisional() {
+            // A folder's record lacks the marks, so only a read's open can tell whether it is settled.
+            let (attempt, _) = self.begin_attempt(name, Purpose::Load(None)).await?;
+            self.end_attempt(attempt.id, Ok(())).await?;
+        }
+        Ok(kept)
     }
 
     /// The one name of the file that a user has spelt as `given`. The other methods take only that.

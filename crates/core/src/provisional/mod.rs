@@ -30,6 +30,8 @@ pub struct Edits {
     pub has_unknown_writes: bool,
     /// The least size that it has set.
     pub cut: Option<u64>,
+    /// Whether its job is known not to have changed the file before. A stored file's record shows that by itself.
+    pub is_jobs_first: bool,
 }
 
 impl Edits {
@@ -42,6 +44,7 @@ impl Edits {
     pub fn merge(&mut self, other: &Self) {
         self.written.merge(&other.written);
         self.has_unknown_writes |= other.has_unknown_writes;
+        self.is_jobs_first |= other.is_jobs_first;
         other.cut.inspect(|size| self.resize(*size));
     }
 
@@ -54,6 +57,7 @@ impl Edits {
             written: self.written.of_all(comm),
             has_unknown_writes: has_unknown_writes > 0,
             cut: (not_cut > 0).then_some(!not_cut),
+            is_jobs_first: self.is_jobs_first,
         }
     }
 }

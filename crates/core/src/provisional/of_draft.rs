@@ -63,6 +63,20 @@ impl KeptCheckpoint {
         Checkpoint(self.first_number().0.saturating_sub(1))
     }
 
+    /// Fails a reader that has asked for the newest checkpoint of `file`, if this one may mix two saves.
+    pub fn check_settled(&self, file: &FileName) -> Result<(), SheafError> {
+        if self.awaited_job().is_some() {
+            return Err(self.refusal_as_provisional(file));
+        }
+        let is_deleted_mix = self.is_provisional() && self.deleter().is_some();
+        if is_deleted_mix { Err(self.refusal_as_deleted(file)) } else { Ok(()) }
+    }
+
+    /// Whether its close has overwritten only a part of an earlier save. Others may only lack a part.
+    pub fn may_be_mixed(&self) -> bool {
+        self.save.as_ref().is_some_and(|save| save.phase == Phase::Rewriting || save.may_be_mixed)
+    }
+
     /// Why no job but its own may open this provisional checkpoint of `file`.
     pub(crate) fn refusal_as_provisional(&self, file: &FileName) -> SheafError {
         let go_back = match self.follows() {

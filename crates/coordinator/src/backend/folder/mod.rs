@@ -246,7 +246,13 @@ impl Backend for InFolder {
         let held = match purpose {
             Purpose::Save(number) => self.open_save(attempt, file, Some(number)).await?,
             Purpose::Draft => self.open_save(attempt, file, None).await?,
-            Purpose::Load(number) => Some(self.open_load(attempt, file, number).await?),
+            Purpose::Load(number) => {
+                let mut kept = self.open_load(attempt, file, number).await?;
+                if number.is_none() && kept.is_provisional() {
+                    kept.mark = attempt.retrying(|| self.folder.mark_of(&kept)).await?;
+                }
+                Some(kept)
+            }
             Purpose::Repair => {
                 return Err(Status::Invalid.because("a folder has no parity to repair from"));
             }

@@ -1,0 +1,44 @@
+#!/usr/bin/python3
+"""Row 250. A model dies after the first of a save's closes. The library's load of the newest checkpoint and `sheaf export` must
+refuse that mix, as MPI-IO does. They must read it by its number, once it is accepted, and once its job has ended well."""
+import json
+import struct
+
+from saving import judge
+from steps import SCRATCH, Job, new_name
+
+SIZE = 6 * 4096
+WORKLOAD = SCRATCH / "workload"
+WORKLOAD.mkdir()
+(WORKLOAD / "workload.json").write_text(json.dumps({"ranks": 1, "file_size": SIZE}))
+(WORKLOAD / "rank-0.pieces").write_bytes(struct.pack("QQ", 0, SIZE))
+
+
+def readers(model, number=0):
+    """What the library and an export make of that checkpoint, or of the newest."""
+    with Job(model.store, ranks=1, nodes=1) as job:
+        for command in ("load", WORKLOAD), ("read", model.name, number, 0):
+            job.start(*command)
+            job.finish()
+        errors = [job.answers[0]["err"]]
+        job.leave()
+    exported = model.store.sheaf("export", model.name, SCRATCH / new_name(8), "--checkpoint", number)
+    errors.append(exported.returncode and exported.stderr)
+    return ["read" if not error else "refused" if "may mix two saves" in error else error for error in errors]
+
+
+def story(new_model):
+    model = new_model()
+    model.job("whole:1")
+    model.job("field:2:0 crash")
+    yield "after the crash", readers(model), ["refused"] * 2
+    yield "by number", readers(model, 2), ["read"] * 2
+    model.store.sheaf("accept", model.name)
+    yield "once it is accepted", readers(model), ["read"] * 2
+    model.job("field:3:0")
+    yield "after a good end", readers(model), ["read"] * 2
+    model.job("field:4:0 delete crash")
+    yield "after a delete", readers(model), ["refused"] * 2
+
+
+judge(story, ("segments", "flat", "servers"))
