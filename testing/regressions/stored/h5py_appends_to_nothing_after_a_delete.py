@@ -42,12 +42,14 @@ def story(new_model):
             model.said = it.err()
             return it.out().split()
 
-    yield "the first job", job("append append delete crash"), ["0", "1"]
+    yield "the first job", job("append append"), ["0", "1"]
+    job("delete crash")
     yield "the restart", (restart := job("append")), ["refused"]
     if restart != ["refused"]:
         return
     model.after_accepting()
-    yield "bringing it back", job("append delete crash"), ["2"]
+    yield "bringing it back", job("append"), ["2"]
+    job("delete crash")
     yield "a job that deletes it too", job("delete append"), ["0"]
 
 
