@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Row 251. A model rewrites a part of its file, finalizes, and leaves by _exit(0). It has ended well, so the next job must read the file."""
+"""Row 251. A model rewrites a part of its file, finalizes, and leaves by _exit(0). That is a good end, so the next job must read it."""
 from saving import judge
 
 
