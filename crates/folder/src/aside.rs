@@ -23,6 +23,7 @@ use sheaf_net::InjectedBug;
 
 use super::change::{Change, PREPARED, prepared_tickets};
 use super::runs::{Verdict, result_path};
+use super::writer::as_write_error;
 use super::{Folder, Save};
 
 /// Two saves that are both slow in their turns would put each other aside for ever, if their patience
@@ -107,7 +108,9 @@ impl Save {
         self.check_target().await?;
         let mut own = description.checkpoint.clone();
         own.root.dir = self.dir();
-        change.stage_lists(&change.arrays_of(&own).await?).await?;
+        // A purge may have taken its own files while it was aside, which damages no checkpoint.
+        let arrays = change.arrays_of(&own).await.map_err(as_write_error)?;
+        change.stage_lists(&arrays).await?;
         change.stage_image(&self.image()).await
     }
 }

@@ -70,7 +70,7 @@ impl Folder {
         self.failed_renewals.lock().insert(run, FailedRenewals { refusal, first, last: now });
     }
 
-    /// Notes that the lease of `run` has been renewed. A later failure is another outage, however soon it comes.
+    /// Notes that the lease of `run` has been renewed, or could have been. A later failure is another outage, however soon it comes.
     pub fn note_renewal(&self, run: RunId) {
         self.failed_renewals.lock().remove(&run);
     }

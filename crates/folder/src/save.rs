@@ -202,6 +202,8 @@ impl Save {
         let ((), success, (), ()) = try_join4(write, propose, mark, outline).await?;
         self.sync_way().await?;
         self.progress.lock().success = success;
+        // The renewals may all miss a break between two outages, which would then pass for one long one.
+        folder.note_renewal(ticket.attempt.run);
         if !folder.host.has_bug(InjectedBug::UnsyncedNames) {
             // A save that can still fail must not take the room that `sheaf rm` will need.
             let sync = async |dir: String| folder.sync_without_reserve(&dir).await;

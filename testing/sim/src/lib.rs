@@ -216,6 +216,8 @@ pub enum Scenario {
     RottenRestart,
     /// A folder fails twice under a save, with a short break, and neither time for long enough to refuse it.
     FailingTwice,
+    /// As `FailingTwice`, where all calls fail, and the break may fall between two renewals of the lease.
+    MissedBreak,
     /// A node's client of the folder fails in many short spells during a join.
     ShortOutages,
     /// The checkpoint to which `sheaf rm --after` is to go back expires while the command is paused.
@@ -339,6 +341,7 @@ pub fn simulate(
         | Scenario::Rivals
         | Scenario::SegmentsCloses
         | Scenario::FailingTwice
+        | Scenario::MissedBreak
         | Scenario::ShortOutages
         | Scenario::StuckTarget
         | Scenario::StuckLongTasks

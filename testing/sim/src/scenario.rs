@@ -78,6 +78,7 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
             let has_long_tasks = scenario == Scenario::StuckLongTasks;
             return crate::folder::stuck_target::play(&world, &host, has_long_tasks).await;
         }
+        Scenario::MissedBreak => return crate::folder::failing_twice::miss_break(&world).await,
         Scenario::ShortOutages => return crate::folder::short_outages::play(&world).await,
         Scenario::ExpiringGoal => return crate::folder::expiring_goal::play(&world).await,
         Scenario::LoneReader => return distant::read_alone(&world).await,

@@ -121,12 +121,17 @@ fn a_restart_that_is_late_never_replaces_a_flat_file_by_an_older_one() {
 
 #[test]
 fn a_restart_puts_a_flat_file_back_only_if_its_checksums_vouch_for_it() {
-    common::holds(Scenario::RottenRestart, 50, "rotted images, rotted checksums, nothing rotted");
+    common::holds(Scenario::RottenRestart, 100, "rotted images, rotted checksums, nothing rotted");
 }
 
 #[test]
 fn a_save_outlasts_two_spells_of_errors_that_are_each_too_short_for_a_refusal() {
     common::holds(Scenario::FailingTwice, 100, "status Conflict");
+}
+
+#[test]
+fn so_it_does_if_no_renewal_of_its_lease_falls_in_the_break() {
+    common::holds(Scenario::MissedBreak, 50, "second spells");
 }
 
 #[test]

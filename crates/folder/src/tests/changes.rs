@@ -6,7 +6,7 @@ use std::future::ready;
 use sheaf_core::arrays::{Array, Contents, Element, Order};
 use sheaf_core::folder::Format::{Flat, Segments};
 use sheaf_core::folder::object_path;
-use sheaf_core::{Checkpoint, Status};
+use sheaf_core::{Checkpoint, Epoch, ObjectId, Status};
 
 use super::file;
 use crate::testing::{TempFolder, attempt};
@@ -256,5 +256,19 @@ fn a_directory_in_the_place_of_a_checkpoints_file_is_damage() {
         fs::create_dir(&path).unwrap();
         let error = temp.folder.reader(dir).manifest(&saved.checkpoint.root).await.unwrap_err();
         assert_eq!(error.status, Status::Corrupt);
+    });
+}
+
+#[test]
+fn a_resumed_save_whose_list_was_purged_reports_no_damage() {
+    let temp = TempFolder::new();
+    temp.run(async {
+        let name = "sea".to_string();
+        let array = Array { name, element: Element::Uint8, order: Order::C, shape: vec![1] };
+        let purged = temp.prepare_with(1, Flat, Contents::new([array]).unwrap()).await;
+        let manifest = ObjectId { attempt: purged.id, epoch: Epoch(1), serial: 0 };
+        temp.folder.files.remove(&object_path(&purged.save.dir(), manifest)).await.unwrap();
+        let error = purged.save.prepare_again(&purged.description).await.unwrap_err();
+        assert_eq!(error.status, Status::Unavailable, "{error}");
     });
 }
