@@ -673,8 +673,8 @@ These have had no second reader yet.
 | `known.rs`, and its test in `seeds.rs` | both pinned seeds are fixed, and no seed is named. In any scenario, one seed and one more in a thousand may be late if the fault log shows that its only aggregator crawled | stricter by the two seeds, and **looser** by that open bug |
 | `slow_aggregator.rs` | each late call must show that evidence | stricter |
 | `long_calls.rs`, `silent_node.rs` | their old limits are back, in three scenarios that are expected to fail. The looser ones still must hold | stricter |
-| `stuck-long-tasks` | 300 seeds, none excused, and one reader. If a job's cells are ranges of the file, which makes 4,000 files, its latency is now 2.5 ms at most, and not 10. That corner is `lone-reader`, which is expected to fail | stricter, but **looser** in that corner |
-| `closes.rs`, and the searches for injected bugs in `folder.rs` | two to four times the seeds, since some situations were reached by only 5 or 7 | stricter |
+| `stuck-long-tasks` | 300 seeds, none excused, and one reader. Once the folder has 4,000 files, its latency is now 2.5 ms at most, and not 10. That corner is `lone-reader`, which is expected to fail | stricter, but **looser** in that corner |
+| `closes.rs`, `rotten-restart`, and the searches for injected bugs in `folder.rs` | two to four times the seeds, since some situations were reached by only 5 or 7 | stricter |
 | `only_a_task_that_has_begun_again_waits_ever_longer` | it asked for 768 s after the restarts of ten other tasks, which was the bug. It now asks that only a task's own restarts double its limit | another rule |
 
 ## With late aborts, error handlers and static Fortran variables

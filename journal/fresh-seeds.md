@@ -17,6 +17,8 @@ The seeds that are named are those of 5ba9d2ef. The last column was measured on 
 | `drafts`: 1666, which was pinned | A save waited for a dead job's whole lease, although its full disk had room again | The wait ends when any server has more room. Such a wait does not count as the last clean-up, up to three times | `room-returns` | 20 of 20 |
 | `stuck-long-tasks`: 6, which was pinned | The restarts of other tasks doubled a task's limit, up to 16 times the usual one. But the usual task had itself waited 30 s for windows, so a stuck call got 710 s | Other tasks add 60 s at most. Only a task's own restarts double its limit further | two tests in `core/hedge/stuck_files.rs` | they are exact |
 | `stuck-long-tasks`: 3 of 300, once it had that many | With `keep` at 1, a read-back was given up after 10 s and twice the time of the writing, although it was getting on. Reads are not pipelined as writes are, so in a distant folder no older checkpoint would ever expire | It is given up only after so long a silence | `slow-read-back` | 12 of 12 |
+| `flat`: 1 of 12,000 | A save was put aside, and a purge took its manifest meanwhile. When it went on, it said `SHEAF_CORRUPT`, although no checkpoint was damaged | It says `SHEAF_UNAVAILABLE`, as for any other file of its own | a test in `folder/src/tests/changes.rs` | it is exact |
+| `segments`: 1 of 12,000 | Two outages of 19.8 s had a break of 1.4 s, in which the save wrote but no renewal of its lease fell. So they passed for one, and its conflict became a refusal | A description that has been written ends an outage, as a renewal does | `missed-break` | 50 of 50 |
 | `retiring`: 1455401034 | The only aggregator was so slow that its links kept falling silent. The call was refused after 72 s | **None**: see below | `crawling-aggregator`, which is expected to fail | 19 of 2,000 |
 
 All five seeds of `crawling` ended in the read-back, which was the first guess at their cause. But the first round of 91000005 was lost in a seal, so a new read-back would not have ended it.
@@ -54,7 +56,19 @@ The judge now says so when a late call had no aggregator but one with 1.5 s of d
 | `timed-silent-node` | the save ends 4 s after the cut | fails on every seed, by the read-back's 5 to 9 s |
 | `timed-long-calls` | a save of 120 s of disk time takes 150 s | fails, at 273 to 281 s |
 | `tight-long-calls` | room for the bytes and their parity, and not 4.4% more for indexes and trailers | 2 of 40 seeds got `SHEAF_NO_SPACE`, each after a server was lost late in the save. Those cases now have five times the weight |
-| `stuck-long-tasks` | 300 seeds, none excused, and one rank reads the file back | holds, but for a job whose cells are ranges of the file, at the highest latency. There 8 of 600 seeds read late. The first guess, that only the smallest stripes do, was wrong |
-| `lone-reader` | that corner. Such a job makes 4,129 files, which one rank reads in 33 to 41 s. With the smallest stripes their manifest takes 23 s more | 6 of 30 seeds are late |
+| `stuck-long-tasks` | 300 seeds, none excused, and one rank reads the file back | holds, but for saves of 4,000 files at the highest latency, of which 8 in 600 seeds were read late. Two guesses at which saves those are, by their stripes and by their domains, were wrong. The scenario now counts the files, and lowers the latency |
+| `lone-reader` | that corner. One rank reads the 4,129 files in 33 to 41 s. With the smallest stripes their manifest takes 23 s more | 6 of 30 seeds are late |
 
 All but the fourth are expected failures, beside their looser twins, which must hold.
+
+## The sweeps
+
+Each commit draws all seeds anew, so every run here was of fresh ones. They ran on a crowded machine, while other changes were landing.
+
+| tree | what ran | what failed |
+| --- | --- | --- |
+| the first five fixes | the whole suite, about 90,000 seeds | 6 of `stuck-long-tasks`: three for the read-back, and three for thousands of files |
+| with the read-back's fix | all tests of folders, about 18,000 seeds, from seed 7,000,000 on | 5 of `stuck-long-tasks` for thousands of files, 1 of `flat` and 1 of `segments` |
+| with pins and provisional closes | most tests of folders | 3 of `stuck-long-tasks` for thousands of files |
+
+Two rare causes turned up in about 24,000 seeds of `flat` and `segments`, so others are likely to be left. The tests on servers ran only on the first of these trees.

@@ -148,11 +148,6 @@ impl Job {
         job
     }
 
-    /// Whether each cell of its saves is a range of the file, however many bytes a node has.
-    pub fn has_ranges_for_cells(&self) -> bool {
-        matches!(self.domains, Domains::Contiguous | Domains::Exchange)
-    }
-
     /// Keeps the ranks from their next call, or lets them go on to it.
     pub fn set_computing(&self, is_computing: bool) {
         self.is_computing.update(|it| *it = is_computing);

@@ -14,13 +14,33 @@ use crate::fault_log::Effect;
 use crate::job::{Job, Script};
 use crate::pattern::{File, Plan, Verb};
 use crate::times::{FOR_EVER, SECOND};
-use crate::world::{Caching, STUCK, Site, StuckTarget, Trigger, World};
+use crate::world::{Caching, ROOT, STUCK, Site, StuckTarget, Trigger, World};
 
 const HEALTHY_SAVES: u64 = 3;
 const SAVES: u64 = 10;
+/// A save of long tasks writes either some hundreds of files, or over 4,000.
+const MANY_FILES: usize = 4000;
 
 /// If it `has_long_tasks`, each task of a save may write dozens of files.
 pub async fn play(world: &Arc<World>, host: &Host, has_long_tasks: bool) {
+    tokio::select! {
+        biased;
+        () = come_nearer_for_many_files(world), if has_long_tasks => {}
+        () = save_past_target(world, host, has_long_tasks) => {}
+    }
+}
+
+/// At the highest latency, thousands of files are read late with no fault. `LoneReader` is expected to fail for that.
+async fn come_nearer_for_many_files(world: &World) {
+    loop {
+        world.triggers.wait_for(Trigger::Success, 0).await;
+        if world.folder.tree.lock().walk(ROOT).len() > MANY_FILES {
+            world.limit_disk_latency(distant::LATENCY / 4);
+        }
+    }
+}
+
+async fn save_past_target(world: &Arc<World>, host: &Host, has_long_tasks: bool) {
     let rng = &world.rng;
     world.start_folder(Caching::default());
     let is_large = has_long_tasks || rng.one_in(8);
@@ -38,12 +58,7 @@ pub async fn play(world: &Arc<World>, host: &Host, has_long_tasks: bool) {
         Plan { layout, ..Plan::whole(rng, &file, verb, file.limit) }
     };
     let start = |lane, numbers: RangeInclusive<u64>| {
-        let job = Job::start(world, lane, Script::Fixed(numbers.map(save).collect()));
-        if has_long_tasks && job.has_ranges_for_cells() {
-            // It writes 4,000 files. At the highest latency those are read late with no fault, as in `LoneReader`.
-            world.limit_disk_latency(distant::LATENCY / 4);
-        }
-        job
+        Job::start(world, lane, Script::Fixed(numbers.map(save).collect()))
     };
     // A job that has not saved the checkpoint before goes by the mark of its directory.
     let first = if rng.one_in(2) { 1 } else { HEALTHY_SAVES + 1 };
