@@ -12,6 +12,11 @@ fn no_such_file(file: &FileName) -> SheafError {
     Status::NotCommitted.because(format!("there is no file {file}"))
 }
 
+/// Pins outlive a delete that a save follows. So they must not go before the job has shown that none will.
+fn has_pins(record: &File) -> bool {
+    record.checkpoints.iter().any(|kept| kept.pin.is_some())
+}
+
 impl StoreClient {
     /// The newest checkpoint that `file` has in this very store, with its mark.
     pub async fn marked_newest(
@@ -47,7 +52,14 @@ impl StoreClient {
         match hide.await {
             // No restart could read a damaged file, and in a full store the mark itself needs the room.
             Err(error) if matches!(error.status, Status::Corrupt | Status::NoSpace) => {
-                context.backend.remove(&context, file, None, None).await
+                match context.backend.file(&context, file).await {
+                    Ok(record) if has_pins(&record) => Err(error.status.because(format!(
+                        "{file} is not deleted, since it has pinned checkpoints: {}",
+                        error.message
+                    ))),
+                    Err(unread) if unread.status != Status::Corrupt => Err(unread),
+                    _ => context.backend.remove(&context, file, None, None).await,
+                }
             }
             hidden => hidden,
         }
@@ -57,7 +69,8 @@ impl StoreClient {
     pub async fn settle(&self, job: RunId, file: &FileName) -> Result<(), SheafError> {
         match self.marked_newest(file).await? {
             Some(kept) if kept.deleter() == Some(job) => {
-                self.context.remove_deleted(file, &kept).await
+                let seen = self.context.backend.file(&self.context, file).await?;
+                self.context.remove_deleted(file, &kept, &seen).await
             }
             Some(kept) if kept.awaited_job() == Some(job) => {
                 self.mark(file, &kept, Mark::Settled).await
@@ -75,29 +88,30 @@ impl StoreClient {
 }
 
 impl Context {
-    /// Removes a `file` whose `deleted` checkpoint is still its newest.
+    /// Removes a `file` whose `deleted` checkpoint is still the newest in the record that was `seen`.
     async fn remove_deleted(
         &self,
         file: &FileName,
         deleted: &KeptCheckpoint,
+        seen: &File,
     ) -> Result<(), SheafError> {
-        let seen = self.backend.file(self, file).await?;
-        let is_newest =
-            |seen: &File| seen.checkpoints.last().is_some_and(|it| it.attempt == deleted.attempt);
-        if is_newest(&seen) {
-            self.backend.remove(self, file, None, Some(&seen)).await
+        if seen.checkpoints.last().is_some_and(|it| it.attempt == deleted.attempt) {
+            self.backend.remove(self, file, None, Some(seen)).await
         } else {
             Ok(())
         }
     }
 
-    /// Removes the files that any job has deleted, for a write that needs their room.
+    /// Removes the files that any job has deleted, for a write that needs their room. Those with pins stay.
     pub(crate) async fn remove_all_deleted(&self) -> Result<(), SheafError> {
         for file in self.backend.files(self).await?.into_keys() {
             // A file that is damaged or closed to this user must not keep the others.
             let Ok(Some(newest)) = self.backend.marked_newest(self, &file).await else { continue };
-            if newest.deleter().is_some() {
-                self.remove_deleted(&file, &newest).await.ok();
+            if newest.deleter().is_some()
+                && let Ok(seen) = self.backend.file(self, &file).await
+                && !has_pins(&seen)
+            {
+                self.remove_deleted(&file, &newest, &seen).await.ok();
             }
         }
         Ok(())
