@@ -13,6 +13,7 @@ It ran no Rust test and no simulation. Most changes follow a rule, or are as str
 | test | what it found | now |
 | --- | --- | --- |
 | `flat_edit_that_sets_the_time_back_is_replaced` | It was deleted, but still fails when run: the owner may make the file writable, and row 36 has no exception for that | deleted after all. The rule for a flat file is that it is read-only, and row 36 now has the exception. This is **looser** for root, and after `chmod u+w` |
+| `close_counts_the_quorum_in_the_list_of_its_open` | it waited for a count of zero, which status no longer gives while its file is open. It now waits for the remark that takes that zero's place. No second reader | the same moment |
 | `rm_fails_beside_a_writer_that_takes_all_room` | its writer raced with `rm`, and under load lost 20 times in a row. A fault now takes the room before each call that needs any. No second reader | it must always show its bug |
 | `a_rank_that_is_given_by_hand_is_for_one_process` | Its refusal went with the ancestors. Run with `SHEAF_RANK=0 SHEAF_SIZE=1` inherited, two ranks of `mpiexec` are each a job of one. 5ba9d2ef refused them | a new bug against row 87. `inherited_rank_and_size_make_each_process_a_job_of_one` holds on 5ba9d2ef, and is expected to fail |
 | `restart_of_all_servers_leaves_no_room_for_a_save` | Its case with no server synced had lost its script | restored unchanged, as `restart_of_all_servers_before_any_sync_leaves_no_room` |

@@ -425,3 +425,7 @@ bool speaks_for_job(void) {
     PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
     return has_won || (rank == 0 && !at_board(look_for_name));
 }
+
+uint64_t known_job_name(void) {
+    return known_name;
+}

@@ -1,4 +1,5 @@
-/* A model that asks the file system whether its restart exists must not miss a stored file.
+/* A model that asks the file system whether its restart exists must not miss a stored file, nor a path that
+ * a dead job has deleted.
  *
  * Such a file is nearly always at its path, or its signpost is. So only a call that has found nothing
  * asks the store, and is then made again. The other such calls are in local_files.c and netcdf.c. */
@@ -19,14 +20,14 @@ static _Thread_local bool is_asking;
 bool has_stand_in(const char **path, const void *caller) {
     static _Thread_local char found[4096];
     bool is_own = (const char *)caller >= __ehdr_start && (const char *)caller < __etext;
-    if (errno != ENOENT || is_asking || is_own || !*path || sheaf_name(*path) || !getenv("SHEAF_FILES"))
-        return false;
+    if (errno != ENOENT || is_asking || is_own || !*path || sheaf_name(*path)) return false;
+    if (!getenv("SHEAF_FILES") && !getenv("SHEAF_PATHS")) return false;
     is_asking = true;
     found[0] = 0;
     /* Until MPI_Init this may be `cp` or `rm`, which must see what is there. A forked child has none of
      * the threads that ask the store. */
     if (!rank_process) core_note_early_look(*path);
-    else if (rank_process == getpid()) core_second_look(*path, found);
+    else if (rank_process == getpid()) core_second_look(*path, known_job_name(), found);
     is_asking = false;
     errno = ENOENT;
     if (found[0]) *path = found;

@@ -110,7 +110,7 @@ void path_finalize(struct comm job);
 /* Says that this process has finalized MPI, and is exiting with 0. */
 void path_exit_with_success(void);
 int path_delete(const char *path, uint64_t job, bool *had_draft);
-int core_second_look(const char *path, char found[4096]);
+int core_second_look(const char *path, uint64_t job, char found[4096]);
 int core_note_early_look(const char *path);
 int core_check_early_looks(void);
 /* Whether `path` has only the text that says where a stored file is. */

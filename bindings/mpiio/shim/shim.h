@@ -532,6 +532,8 @@ bool open_for_format(const char *path, int *descriptor);
 /* After a call on `path` has failed with errno: whether that is a stored file's. If so, the call is to be
  * made again, on the path that this leaves there. */
 bool has_stand_in(const char **path, const void *caller);
+/* The job's name if this process has learnt it, or zero. It calls no MPI, so any thread may ask. */
+uint64_t known_job_name(void);
 /* Aborts the job if the program has missed a stored file before MPI_Init. */
 void check_early_looks(void);
 /* Opens a stored file for reading, in place of one of PnetCDF's POSIX calls. */

@@ -1,4 +1,4 @@
-//! A program's looks for a path that matches `SHEAF_FILES`, and is missing. `shim/looks.c` calls this.
+//! A program's looks for a path that matches `SHEAF_FILES` or `SHEAF_PATHS`, and is missing. `shim/looks.c` calls this.
 
 #![allow(unsafe_code)]
 
@@ -42,13 +42,26 @@ fn stand_in_for(path: &Path) -> Option<PathBuf> {
     sheaf_file::second_look(&FileName::new(str::from_utf8(&name).ok()?).ok()?)
 }
 
-/// Leaves `found` as it is, unless the missing `path` is that of a stored file.
+/// Why the missing `path` is no sign that the `job` is to start from nothing, if it is a protected one.
+fn why_path_is_missing(path: &Path, job: u64) -> Option<String> {
+    let refusal = sheaf_paths::why_missing(path, job)?;
+    let is_protected = matches!(ROUTES.route(path.as_os_str().as_bytes()), Ok(Route::Ordinary));
+    is_protected.then(|| refusal.message.unwrap_or_default())
+}
+
+/// Leaves `found` as it is, unless the missing `path` is that of a stored file, or of one whose open will
+/// tell the `job` what has become of it.
 #[c_function]
-unsafe extern "C" fn core_second_look(path: *const c_char, found: &mut [u8; 4096]) -> c_int {
+unsafe extern "C" fn core_second_look(
+    path: *const c_char,
+    job: u64,
+    found: &mut [u8; 4096],
+) -> c_int {
     guarded(|| {
         // SAFETY: the system has just taken it for a terminated string.
         let path = unsafe { as_path(path) };
-        if let Some(other) = stand_in_for(path) {
+        let for_path = || why_path_is_missing(path, job).map(|_| sheaf_file::Signpost::stand_in());
+        if let Some(other) = stand_in_for(path).or_else(for_path) {
             copy_out(other.as_os_str().as_bytes(), found);
         }
         Ok(())
@@ -62,7 +75,7 @@ unsafe extern "C" fn core_note_early_look(path: *const c_char) -> c_int {
     guarded(|| {
         // SAFETY: as above.
         let path = unsafe { as_path(path) };
-        if matches(&EARLY_ROUTES, path) {
+        if matches(&EARLY_ROUTES, path) || sheaf_paths::why_missing(path, 0).is_some() {
             let mut missed = MISSED.lock();
             if missed.len() < MOST_MISSED {
                 missed.extend(std::path::absolute(path));
@@ -77,6 +90,14 @@ unsafe extern "C" fn core_note_early_look(path: *const c_char) -> c_int {
 extern "C" fn core_check_early_looks() -> c_int {
     guarded(|| {
         let mut missed = std::mem::take(&mut *MISSED.lock());
+        for path in &missed {
+            if let Some(why) = why_path_is_missing(path, 0) {
+                let path = path.display();
+                return Err(Class::IO.because(format!(
+                    "the program has looked for {path} before MPI_Init, and has missed it: {why}"
+                )));
+            }
+        }
         // All of them get their signposts, so that one more start is enough.
         missed.retain(|path| stand_in_for(path).is_some());
         let Some(path) = missed.first() else { return Ok(()) };

@@ -9,11 +9,13 @@
 //! - If neither can be kept, the file is not changed.
 
 use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 
 use crate::entry::{Entry, Version};
 use crate::error::{Error, ErrorKind, Result, if_present, insist, is_unusable_place, undone};
 use crate::permissions::could_have_written;
-use crate::place::{Listed, Note, Place};
+use crate::place::{INCOMPLETE, Listed, Note, Place};
 use crate::rivals::conflict;
 use crate::{deleted, earlier, guard, outdated, provisional, replaced, unfinished};
 
@@ -23,6 +25,20 @@ use crate::{deleted, earlier, guard, outdated, provisional, replaced, unfinished
 /// Also if that cannot be found out.
 pub fn check_no_other_copy(place: &Place, job: u64) -> Result<()> {
     check_other_jobs(place, job, false, false)
+}
+
+/// Why the `job` could not restart from the missing file at `path`, if another job has deleted it or has left
+/// its first save unfinished. A program that finds no file there would otherwise start from nothing.
+pub fn why_missing(path: &Path, job: u64) -> Option<Error> {
+    // This runs for every path that a program misses, so nearly all must end after one look.
+    if !path.with_file_name(INCOMPLETE).is_dir() {
+        return None;
+    }
+    let place = Place::of(path.as_os_str().as_bytes())?;
+    let notes = place.list_notes().ok()?;
+    let checked =
+        deleted::check(&place, job, &notes).and_then(|()| unfinished::check(&place, &notes));
+    checked.err().filter(|error| error.kind == ErrorKind::Conflict)
 }
 
 /// As [`check_no_other_copy`]. An open that `may_restart` also fails if it would miss the last save.

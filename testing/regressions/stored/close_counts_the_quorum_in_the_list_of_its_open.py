@@ -17,7 +17,8 @@ with ClusterByHand(4, 0) as cluster:
         for id in 2, 3:
             cluster.destroy(cluster.role("server")[id])
             change_list(cluster, retiring(id))
-            until_whole(cluster)
+            # Status speaks of the open file only once all that it can count is whole.
+            require(eventually(lambda: has_exposed_writes(cluster), 90), "the cluster stays degraded")
         job.go("synced"), job.finish(150)
     require(job.of("control") == [0, 0], "the control, which opens after the change, failed")
     is_kept = job.of("close") == [0, 0] and exported(cluster, "f") == f"o*{SIZE}"
