@@ -69,6 +69,14 @@ Each commit draws all seeds anew, so every run here was of fresh ones. They ran 
 | --- | --- | --- |
 | the first five fixes | the whole suite, about 90,000 seeds | 6 of `stuck-long-tasks`: three for the read-back, and three for thousands of files |
 | with the read-back's fix | all tests of folders, about 18,000 seeds, from seed 7,000,000 on | 5 of `stuck-long-tasks` for thousands of files, 1 of `flat` and 1 of `segments` |
-| with pins and provisional closes | most tests of folders | 3 of `stuck-long-tasks` for thousands of files |
+| with pins and provisional closes | all tests of folders and of closes, about 25,000 seeds, at fa1f430f | 3 of `stuck-long-tasks` for thousands of files, and the three below |
 
-Two rare causes turned up in about 24,000 seeds of `flat` and `segments`, so others are likely to be left. The tests on servers ran only on the first of these trees.
+These three are **open**, and have no test of their own:
+
+| seed at fa1f430f | what happened |
+| --- | --- |
+| `flat-user` 709 | A person put a file back at a free `DIR/FILE`, just after a restart had begun to publish. The folder cached names for 3 s, and could not exchange them. 0.28 s later a plain rename destroyed that file. Whether the rename lacked its last look, or the judge its excuse, was not found |
+| `flat-race` 40 | After all faults, a save left five checkpoints. This was not traced |
+| `segments-closes` 356 | An error put off the expiry of a replaced close, which then stayed as an extra checkpoint. That is probably the bug that `docs/bugs.md` lists |
+
+Two other rare causes turned up in about 24,000 seeds of `flat` and `segments`, so others are likely to be left. The tests on servers ran only on the first of these trees.
