@@ -682,6 +682,7 @@ A language model has read these, and found that the rule needs them. One case of
 | `close_during_a_copy_is_lost`, `draft_takes_a_file_that_was_left_to_mpi`, three tests of notices and handles in `test_paths.py` | NFS or a long name leaves the handle to MPI, where a file named `sheaf-incomplete` did | that obstacle now fails the open, which a new test demands |
 | `crash_tears_a_file_in_a_closed_directory`, `crash_of_a_job_without_any_name_tears_the_file` | must hold, and the first demands the message | stricter |
 | `save_fails_without_room_for_two_versions`, in `open.txt` | its error must be `MPI_ERR_NO_SPACE` | stricter |
+| `stub_of_subfiles_gets_another_inode` | it asked that the stub keep its inode. It now asks for the refusal, and that the old file keep its inode and bytes. No second reader | **reversed** |
 | `hdf5_with_subfiles_cannot_restart_after_a_close` | its saves must be refused | **reversed**, and not run, for lack of such an HDF5 |
 | `lists_with_spaces_or_semicolons`, `patterns_as_typed_protect_nothing`, the unit test of spaces in `routes.rs` | a refusal is due in place of each of the two warnings | stricter |
 | `neighbour_in_a_list_parts_a_name_with_a_space` | its space has a backslash | without one, the open is refused |

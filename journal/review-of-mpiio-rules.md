@@ -13,13 +13,13 @@ Servers were reached only by the scripts below. Each script is in `testing/regre
 | `SHEAF_KEEP_EVERY` pinned closes from the middle of a save. `ls` did not show it, and `rm --after` accepted such a mix | `ls` shows them, and going back settles only what is no mix. The pins stay, since every close that overwrites an HDF5 file looks the same |
 | Under `SHEAF_FILES`, a delete and then `NC_NOCLOBBER` failed, since netCDF found the flat file or the signpost | that look asks the store |
 | A model that looks first started cold after an unfinished first save | the look finds a file whose open is going to be refused |
+| On an ordinary path, a look after a delete and a crash found nothing | it finds a stand-in too, unless the process knows the deleting job for its own. Each look that misses costs one more `stat` |
 | A save that began by adding to another job's ordinary file got out of step | closed if all ranks make the open. It costs one more flag in a reduction |
 
 ## Left open
 
 | what happens | why it was not fixed |
 | --- | --- |
-| On an ordinary path, a look after a delete and a crash finds nothing | the job's own ranks must find nothing, so a `stat` on any thread would need the job's name from MPI |
 | A reader without MPI-IO gets a provisional mix at the path | the job's own plain reads must see its closes |
 | A save that begins by adding to its own job's file gets out of step | the same closes are also a save that ends by adding, followed by a whole one |
 | A job's own `stat` finds a stored file that it has deleted | each look that succeeds would have to ask the store |

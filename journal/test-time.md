@@ -105,3 +105,15 @@ The simulator, at idle priority, had not ended by then. One script, `servers/etc
 With over 950 scripts, the third lane met a chance failure in nearly every run, and CI met three in one. Each was a race in Sheaf, and has its entry in [bugs/](bugs/).
 But the scripts plan their faults, and a starved server is one more that nobody planned. So they now start once the other parts have ended, at most 20 at a time on 32 cores.
 No script's limits, timing or workload changed. To look for such races, run `testing/regressions/run -j 32` on a busy machine.
+
+## Parallel builds, and the longest scripts first
+
+| change | why |
+| --- | --- |
+| the release build no longer has `codegen-units = 1` | The largest crates were compiled one after another, each on one core |
+| `--profile quick`, with no link-time optimisation | Timing a change needs optimised code, but not the last few per cent |
+| the scripts run beside the simulator | It has idle priority and virtual time, so it starves no server |
+| the scripts in `seconds.txt` start first | One that started last ran by itself for minutes |
+| the scripts share one cache of compiled programs | Many compiled the same C file |
+
+The release build took 613 s, with 2,481 s of processor time, while other work kept the load near 150. That is no figure for an idle machine.

@@ -9,7 +9,7 @@ The previous save had been overwritten. Creating a file that does not exist fail
 `open_path` in `bindings/mpiio/shim/paths.c` gives MPI a draft, so `stat` finds the old inode, or nothing. The close renames the draft into place, and no subfile has its number.
 The new values are still in the subfiles of the old number.
 
-**Fix.** An open with the driver's function on the stack is left to MPI, with a notice, and as a stored file it is refused (`shim/subfiling.c`).
+**Fix.** An open with the driver's function on the stack is refused, unless it only reads an ordinary path (`shim/refusals.c`).
 To keep the inode and a copy of the stub would only promise what the subfiles lack. A stripped program with a static HDF5 is not recognised.
 `stored/stub_of_subfiles_gets_another_inode` tests this without the driver.
 

@@ -1,23 +1,24 @@
 #!/usr/bin/python3
-"""Promise 50. HDF5's subfiling driver names its data after the inode of a stub, so a close must leave that inode at the path.
-A stored file has none, and must be refused. The program stands in for an HDF5 that has the driver."""
+"""Promise 48. HDF5's subfiling driver names its data after the inode of a stub, so no draft can stand in for that stub. Its open
+must be refused on every store, and leave what is at the path. The program stands in for an HDF5 that has the driver."""
 from every_store import Paths
 from steps import HERE, Folder, Launch, compiled, require, verdict
 
 program, paths = compiled(HERE / "subfiling_stub.c", cc="mpicc.openmpi"), Paths()
 
 
-def printed(store, path):
+def is_refused(store, path):
     with Launch(store, [program, path], 1) as job:
         require(job.ends(), "a job did not end")
-        return job.out().strip()
+        return job.out().strip() == "refused" and "subfiling driver" in job.err()
 
 
-def keeps_inode(path):
-    found = printed(paths, path)
-    return path.exists() and found == str(path.stat().st_ino)
-
-
-(paths.dir / "old").write_text("o")
-found = {name: keeps_inode(paths.dir / name) for name in ("old", "new")} | {"stored": printed(Folder(), "sheaf:f") == "refused"}
+old, new = paths.dir / "old", paths.dir / "new"
+old.write_text("o")
+inode = old.stat().st_ino
+found = {
+    "old": is_refused(paths, old) and old.stat().st_ino == inode and old.read_text() == "o",
+    "new": is_refused(paths, new) and not new.exists(),
+    "stored": is_refused(Folder(), "sheaf:f"),
+}
 verdict(all(found.values()), f"what went right: {found}")
