@@ -465,8 +465,15 @@ impl Change {
     }
 
     async fn is_claimed_by(&self, image: &str, stamp: Stamp) -> Result<bool, SheafError> {
-        let claims = self.mark_in_force(image).await?.claims(stamp);
-        Ok(claims && self.may_speak_for(parent_dir(image), stamp).await?)
+        let mark = self.mark_in_force(image).await?;
+        if !mark.claims(stamp) {
+            return Ok(false);
+        }
+        // A restart stages an image again, but its spare mark stays on its checkpoint's directory.
+        if image == self.staged_image() && self.has_spare_of(&mark).await? {
+            return Ok(false);
+        }
+        self.may_speak_for(parent_dir(image), stamp).await
     }
 
     /// Ends the claim of `image`, since a person may move the old file back once that has expired.

@@ -25,6 +25,15 @@ impl Change {
         folder.files.set_spare_mark(dir, mark.0).await.map_err(folder.cannot("mark", dir))
     }
 
+    /// Whether the image that bears `mark` has a spare one. This serves for a name outside its checkpoint.
+    pub(super) async fn has_spare_of(&self, mark: &Mark) -> Result<bool, SheafError> {
+        let kept = self.checkpoints.record().await?.checkpoints;
+        let Some(own) = kept.iter().find(|it| mark.is_saved_by(it.attempt)) else {
+            return Ok(false);
+        };
+        Ok(!self.spare_mark(&self.image_of(own.number, own.attempt)).await?.is_missing())
+    }
+
     /// The mark on `image`, less any claim that has been withdrawn.
     pub(super) async fn mark_in_force(&self, image: &str) -> Result<Mark, SheafError> {
         let mark = self.mark_on(image).await?;

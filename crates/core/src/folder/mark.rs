@@ -146,7 +146,12 @@ impl Mark {
 
     /// Whether the marked `file` is the image of this `attempt`, unchanged.
     pub fn is_image_of(&self, file: Stamp, attempt: AttemptId) -> bool {
-        self.has(Fact::Finished(file)) && self.has(Fact::SavedBy(attempt))
+        self.has(Fact::Finished(file)) && self.is_saved_by(attempt)
+    }
+
+    /// Whether this `attempt` has saved the marked file, whatever has been done to it since.
+    pub fn is_saved_by(&self, attempt: AttemptId) -> bool {
+        self.has(Fact::SavedBy(attempt))
     }
 
     /// Whether the marked `file` is unchanged, and was saved to `home` after what is now its `newest`

@@ -9,6 +9,7 @@ use sheaf_core::folder::object_path;
 use sheaf_core::{Checkpoint, Epoch, ObjectId, Status};
 
 use super::file;
+use crate::flat::Commit;
 use crate::testing::{TempFolder, attempt};
 
 #[test]
@@ -270,5 +271,28 @@ fn a_resumed_save_whose_list_was_purged_reports_no_damage() {
         temp.folder.files.remove(&object_path(&purged.save.dir(), manifest)).await.unwrap();
         let error = purged.save.prepare_again(&purged.description).await.unwrap_err();
         assert_eq!(error.status, Status::Unavailable, "{error}");
+    });
+}
+
+#[test]
+fn an_expired_image_is_spared_if_it_is_put_back_while_its_successor_is_staged_again() {
+    let temp = TempFolder::new();
+    temp.run(async {
+        let (shown, precious) = (temp.path(file().as_str()), temp.path("precious"));
+        temp.save(1, Flat).await;
+        fs::hard_link(&shown, &precious).unwrap();
+        let second = temp.save(2, Flat).await;
+        fs::remove_dir_all(temp.path("out/f.sheaf/1")).unwrap();
+        fs::remove_file(&shown).unwrap();
+
+        // A restart finds the name free, and gets as far as its turn.
+        let restart = temp.folder.begin_change(&file(), attempt(9)).await.unwrap();
+        let image = restart.image_of(Checkpoint(2), second.id);
+        restart.stage_image_or_copy(Checkpoint(2), &image).await.unwrap();
+        restart.take_turn(|| ready(Ok(()))).await.unwrap();
+
+        fs::rename(&precious, &shown).unwrap();
+        let is_published = restart.publish(Checkpoint(2), second.id, Commit::Own).await.unwrap();
+        assert_eq!((is_published, temp.published()), (false, Some(1)));
     });
 }
