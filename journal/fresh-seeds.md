@@ -19,6 +19,8 @@ The seeds that are named are those of 5ba9d2ef. The last column was measured on 
 | `stuck-long-tasks`: 3 of 300, once it had that many | With `keep` at 1, a read-back was given up after 10 s and twice the time of the writing, although it was getting on. Reads are not pipelined as writes are, so in a distant folder no older checkpoint would ever expire | It is given up only after so long a silence | `slow-read-back` | 12 of 12 |
 | `flat`: 1 of 12,000 | A save was put aside, and a purge took its manifest meanwhile. When it went on, it said `SHEAF_CORRUPT`, although no checkpoint was damaged | It says `SHEAF_UNAVAILABLE`, as for any other file of its own | a test in `folder/src/tests/changes.rs` | it is exact |
 | `segments`: 1 of 12,000 | Two outages of 19.8 s had a break of 1.4 s, in which the save wrote but no renewal of its lease fell. So they passed for one, and its conflict became a refusal | A description that has been written ends an outage, as a renewal does | `missed-break` | 50 of 50 |
+| `flat-race`: 40 at fa1f430f | A save read the images in doubt only among those that should stay. One of them was edited, so an older one stayed instead. That was in doubt too, was not read and did not count, so yet another stayed. No pin was involved | For each image that proves spoilt, the one that stays instead is read | a test in `folder/src/tests/making_up.rs` | it is exact |
+| `segments-closes`: 356 at fa1f430f | An error put off the expiry of a replaced close. The next save looked at no older checkpoint, since the file had fewer than it keeps | It looks if a number that its base has replaced is still there. To look always would cost every early save a read of each description, so two misses in a row are still not made up for at once | the same file | it is exact |
 | `retiring`: 1455401034 | The only aggregator was so slow that its links kept falling silent. The call was refused after 72 s | **None**: see below | `crawling-aggregator`, which is expected to fail | 19 of 2,000 |
 
 All five seeds of `crawling` ended in the read-back, which was the first guess at their cause. But the first round of 91000005 was lost in a seal, so a new read-back would not have ended it.
@@ -69,14 +71,12 @@ Each commit draws all seeds anew, so every run here was of fresh ones. They ran 
 | --- | --- | --- |
 | the first five fixes | the whole suite, about 90,000 seeds | 6 of `stuck-long-tasks`: three for the read-back, and three for thousands of files |
 | with the read-back's fix | all tests of folders, about 18,000 seeds, from seed 7,000,000 on | 5 of `stuck-long-tasks` for thousands of files, 1 of `flat` and 1 of `segments` |
-| with pins and provisional closes | all tests of folders and of closes, about 25,000 seeds, at fa1f430f | 3 of `stuck-long-tasks` for thousands of files, and the three below |
+| with pins and provisional closes | all tests of folders and of closes, about 25,000 seeds, at fa1f430f | 3 of `stuck-long-tasks` for thousands of files, and three others |
 
-These three are **open**, and have no test of their own:
+Two of those, `flat-race` 40 and `segments-closes` 356, are among the causes above. This one is **open**, and has no test of its own:
 
 | seed at fa1f430f | what happened |
 | --- | --- |
 | `flat-user` 709 | A person put a file back at a free `DIR/FILE`, just after a restart had begun to publish. The folder cached names for 3 s, and could not exchange them. 0.28 s later a plain rename destroyed that file. Whether the rename lacked its last look, or the judge its excuse, was not found |
-| `flat-race` 40 | After all faults, a save left five checkpoints. This was not traced |
-| `segments-closes` 356 | An error put off the expiry of a replaced close, which then stayed as an extra checkpoint. That is probably the bug that `docs/bugs.md` lists |
 
 Two other rare causes turned up in about 24,000 seeds of `flat` and `segments`, so others are likely to be left. The tests on servers ran only on the first of these trees.

@@ -22,6 +22,7 @@
 //! ends the turn of another store's commit leaves the record of that success in `.work`.
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -78,6 +79,8 @@ pub struct Change {
     pub(super) vetted: Arc<Mutex<Option<Stamp>>>,
     /// The images that this change has read, and found to have all the bytes of their checkpoints.
     pub(super) compared: Arc<Mutex<Vec<Stamp>>>,
+    /// The numbers that the base of its save has replaced. Any that is still there has missed its expiry.
+    pub(super) replaced_by_base: Range<Checkpoint>,
 }
 
 /// The changes that are being prepared or were put aside, given the `names` in a file's directory of work.
@@ -106,6 +109,7 @@ impl Folder {
             may_have_open_images: Arc::default(),
             vetted: Arc::default(),
             compared: Arc::default(),
+            replaced_by_base: Checkpoint(0)..Checkpoint(0),
         })
     }
 

@@ -240,19 +240,37 @@ impl Change {
         Ok(for_all(numbers.to_vec(), if_doubted).await?.into_iter().flatten().collect())
     }
 
-    /// Reads the images of the `doubted`, so that those which are whole count again.
-    async fn clear_of_doubt(&self, doubted: Vec<KeptCheckpoint>) -> Result<(), SheafError> {
+    /// Reads the images of the `doubted`, so that those which are whole count again. Says how many are not.
+    async fn clear_of_doubt(&self, doubted: Vec<KeptCheckpoint>) -> Result<usize, SheafError> {
+        let mut spoilt = 0;
         for kept in doubted {
             if self.as_compared(&kept).await?.is_none() {
                 unless_unreadable(self.check_unedited(&kept).await)?;
             }
             let image = self.image_of(kept.number, kept.attempt);
+            let Some(stamp) = self.as_compared(&kept).await? else {
+                spoilt += 1;
+                continue;
+            };
             // Otherwise each of the next saves would read it again.
-            if let Some(stamp) = self.as_compared(&kept).await?
-                && let Some(mark) = self.mark_in_force(&image).await?.as_compared(stamp)
-            {
+            if let Some(mark) = self.mark_in_force(&image).await?.as_compared(stamp) {
                 self.change_mark(&image, mark).await?;
             }
+        }
+        Ok(spoilt)
+    }
+
+    /// For each of so many `spoilt` images, the newest of the `surplus` stays instead. Reads those that are
+    /// in doubt, while any is left that could expire for their sake.
+    async fn clear_stand_ins_of_doubt(
+        &self,
+        mut surplus: &[Checkpoint],
+        mut spoilt: usize,
+    ) -> Result<(), SheafError> {
+        while (1..surplus.len()).contains(&spoilt) {
+            let (older, stand_ins) = surplus.split_at(surplus.len() - spoilt);
+            spoilt = self.clear_of_doubt(self.doubted(stand_ins).await?).await?;
+            surplus = older;
         }
         Ok(())
     }
@@ -266,7 +284,9 @@ impl Change {
         if numbers.len() <= keep {
             return Ok(());
         }
-        self.clear_of_doubt(self.doubted(&numbers[numbers.len() - keep..]).await?).await
+        let (surplus, staying) = numbers.split_at(numbers.len() - keep);
+        let spoilt = self.clear_of_doubt(self.doubted(staying).await?).await?;
+        self.clear_stand_ins_of_doubt(surplus, spoilt).await
     }
 }
 
@@ -290,6 +310,7 @@ impl Save {
         }
         let doubted = change.doubted(staying).await?;
         let newest = doubted.into_iter().rev().take(READS_FOR_AN_EXPIRY * surplus.len());
-        change.clear_of_doubt(newest.collect()).await
+        let spoilt = change.clear_of_doubt(newest.collect()).await?;
+        change.clear_stand_ins_of_doubt(surplus, spoilt).await
     }
 }

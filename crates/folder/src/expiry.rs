@@ -252,7 +252,9 @@ impl Change {
         let mut older = numbers.clone();
         older.retain(|number| *number < description.checkpoint.number);
         let keep = description.policy.keep.get() as usize;
-        if older.len() < keep && description.checkpoint.replaces == 0 {
+        let has_replaced = description.checkpoint.replaces > 0
+            || older.iter().any(|number| self.replaced_by_base.contains(number));
+        if older.len() < keep && !has_replaced {
             return Ok(Vec::new());
         }
         let rotten = self.checkpoints.rotten().await?;

@@ -86,8 +86,11 @@ impl Folder {
         base: Option<&Found>,
         options: FolderOptions,
     ) -> Result<Save, SheafError> {
-        let change = self.begin_change(file, attempt).await?;
+        let mut change = self.begin_change(file, attempt).await?;
         *change.vetted.lock() = options.adopts;
+        if let Some(Found { description: Ok(base), .. }) = base {
+            change.replaced_by_base = base.checkpoint.first_number()..base.checkpoint.number;
+        }
         Ok(Save::of(change, base.map(Found::identity), options))
     }
 

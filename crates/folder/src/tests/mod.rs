@@ -4,6 +4,7 @@ mod changes;
 mod claims;
 mod encoded;
 mod images;
+mod making_up;
 mod objects;
 mod reserve;
 mod sweeping;
@@ -56,6 +57,17 @@ impl TempFolder {
 
     /// As [`Self::prepare`], for a checkpoint that has these `arrays`.
     async fn prepare_with(&self, number: u64, format: Format, arrays: Contents) -> Prepared {
+        self.prepare_as(number, format, arrays, |_| ()).await
+    }
+
+    /// As [`Self::prepare_with`], where the test may `amend` the description before it is written.
+    async fn prepare_as(
+        &self,
+        number: u64,
+        format: Format,
+        arrays: Contents,
+        amend: impl FnOnce(&mut Description),
+    ) -> Prepared {
         let folder = &self.folder;
         let id = AttemptId { run: RunId(folder.host.random()), call: Call(1) };
         folder.start_run(id.run, false).await.unwrap();
@@ -89,7 +101,7 @@ impl TempFolder {
             mark: None,
             pin: None,
         };
-        let description = Description {
+        let mut description = Description {
             origin: None,
             keep_lost_with: None,
             place: Some(save.place().await.unwrap()),
@@ -99,6 +111,7 @@ impl TempFolder {
             earlier: base.as_ref().map(Found::numbers_so_far).unwrap_or_default(),
             objects: objects.into_iter().map(|object| (object, 0)).collect(),
         };
+        amend(&mut description);
         save.announce().await.unwrap();
         save.describe(&description).await.unwrap();
         Prepared { id, save, description }
