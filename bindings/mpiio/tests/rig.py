@@ -210,12 +210,12 @@ class Rig(unittest.TestCase):
         files = json.loads(self.sheaf("ls", "--json"))["files"]
         return {file["name"]: [it["number"] for it in file["checkpoints"]] for file in files}
 
-    def export(self, name):
+    def export(self, name, *options):
         """A copy of what Sheaf has, which must be the only place that the file went."""
         self.assertEqual(list(self.dir.glob(f"sheaf:{name}*")) + list(self.dir.glob(name)), [])
         copy = self.dir / f"exported-{name}"
         copy.unlink(missing_ok=True)
-        self.sheaf("export", name, copy)
+        self.sheaf("export", name, copy, *options)
         if self.folder_format == "flat":
             self.succeeds("cmp", copy, self.store / name)
         return copy

@@ -26,8 +26,10 @@ class Clients(Rig):
                 kept = {"even": [1], "odd": [1], "sizes": [2, 3]}
                 found = self.checkpoints()
                 # Its ranks close handles of their own at the same time, so some commits may merge.
-                (only,) = found.pop("overlaps")
-                self.assertIn(only, range(1, 6))
+                # One close may be kept as the last whole version, since later ones overwrite a part of it.
+                *whole, newest = found.pop("overlaps")
+                self.assertLessEqual(len(whole), 1)
+                self.assertIn(newest, range(1, 6))
                 self.assertEqual(found, kept)
                 self.assertEqual(self.export("overlaps").read_bytes(), b"0123----efghi")
                 self.assertEqual(self.export("odd").read_bytes(), b"13")

@@ -15,11 +15,15 @@ class Handles(Rig):
         job.terminate()
         self.assertEqual(line, "done\n", job.communicate(timeout=TIMEOUT))
 
+    def committed(self, name):
+        """The job was killed, so its last close may be provisional, and is read by its number."""
+        return self.export(name, "--checkpoint", self.checkpoints()[name][-1]).read_bytes()
+
     def leaves(self, how, expected, handles=SECOND_HANDLES):
         for ranks in handles:
             with self.subTest(ranks):
                 self.kill_when_done(self.launch("mpich", 4, self.client, how, ranks, f"sheaf:{ranks}"))
-                self.assertEqual(self.export(ranks).read_bytes(), expected)
+                self.assertEqual(self.committed(ranks), expected)
 
     def run_with_a_rival(self, how, ranks):
         job = self.launch("mpich", 4, self.client, how, ranks, f"sheaf:{ranks}")
@@ -71,7 +75,7 @@ class Handles(Rig):
         for ranks in SECOND_HANDLES:
             with self.subTest(ranks):
                 self.run_with_a_rival("doomed", ranks)
-                self.assertEqual(self.export(ranks).read_bytes(), b"abcdefgh")
+                self.assertEqual(self.committed(ranks), b"abcdefgh")
 
     def test_one_rank_gets_no_second_handle_on_an_open_that_can_never_commit(self):
         self.run_with_a_rival("doomed-part", "one")
