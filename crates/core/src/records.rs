@@ -228,7 +228,7 @@ pub struct KeptCheckpoint {
     /// How far that job had got with its save. Absent unless the close was one of MPI-IO's.
     pub save: Option<Box<Save>>,
     /// In a folder it lies beside the description, and is read only where it counts.
-    pub mark: Option<Mark>,
+    pub mark: Option<Box<Mark>>,
     /// Why it does not expire, if it does not.
     pub pin: Option<Pin>,
 }

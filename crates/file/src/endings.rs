@@ -10,7 +10,7 @@ use sheaf_core::AttemptId;
 use sheaf_core::provisional::{Mark, notice};
 
 use crate::session::session;
-use crate::{Result, incomplete, looks};
+use crate::{Result, looks};
 
 /// What the job's good end is to do to one file.
 #[derive(Clone, Copy)]
@@ -65,6 +65,16 @@ fn decide(file: &FileName, undecided: Undecided) -> Result<()> {
             looks::take_down_if_removed(session, file);
             Ok(())
         }
-        Undecided::Unfinished(real) => incomplete::mark_newest(file, Mark::NewerThan(real)),
+        Undecided::Unfinished(real) => mark_newest(file, Mark::NewerThan(real)),
+    }
+}
+
+/// Gives the newest checkpoint of the unfinished file `name` a `mark`.
+pub fn mark_newest(name: &FileName, mark: Mark) -> Result<()> {
+    let session = session()?;
+    let store = session.store();
+    match session.wait(store.marked_newest(name))? {
+        Some(kept) => session.wait(store.mark(name, &kept, mark)),
+        None => Ok(()),
     }
 }

@@ -47,11 +47,11 @@ pub fn find_incomplete(file: &FileName, job: u64) -> Result<Option<Incomplete>> 
         found => found?,
     };
     let Some(kept) = kept else { return Ok(None) };
-    let is_newer = match kept.mark {
+    let is_newer = match kept.mark.as_deref().copied() {
         Some(Mark::NewerThan(real)) => real == newest_attempt(file)?,
         _ => false,
     };
-    let is_own = match kept.mark {
+    let is_own = match kept.mark.as_deref().copied() {
         Some(Mark::UnfinishedIn(maker, real))
             if maker == Session::job_draft(job, file, true).id =>
         {
@@ -74,20 +74,10 @@ pub fn save(comm: Comm, source: &OpenDraft) -> Result<FileName> {
         let real = newest_attempt(&source.name).unwrap_or_default();
         endings::remember(&name, Undecided::Unfinished(real));
         // The bytes are safe either way, and the ranks of this open refuse the older save by themselves.
-        mark_newest(&name, Mark::UnfinishedIn(source.job_draft().id, real)).ok();
+        endings::mark_newest(&name, Mark::UnfinishedIn(source.job_draft().id, real)).ok();
         Ok(())
     })?;
     Ok(name)
-}
-
-/// Gives the newest checkpoint of the unfinished file `name` a `mark`.
-pub fn mark_newest(name: &FileName, mark: Mark) -> Result<()> {
-    let session = session()?;
-    let store = session.store();
-    match session.wait(store.marked_newest(name))? {
-        Some(kept) => session.wait(store.mark(name, &kept, mark)),
-        None => Ok(()),
-    }
 }
 
 fn save_among_rivals(source: &OpenDraft, name: &FileName) -> Result<()> {

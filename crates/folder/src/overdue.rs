@@ -151,7 +151,7 @@ impl Change {
         let Some(newest) = self.checkpoints.newest_in_time().await? else { return Ok(Vec::new()) };
         let mut newest = newest.description?;
         if newest.checkpoint.is_provisional() {
-            newest.checkpoint.mark = self.folder.mark_of(&newest.checkpoint).await?;
+            newest.checkpoint.mark = self.folder.mark_of(&newest.checkpoint).await?.map(Box::new);
         }
         let own_keep = newest.policy.keep;
         let numbers = self.checkpoints.numbers().await?;

@@ -79,7 +79,7 @@ impl Ledger {
             transaction.needs = Some(Copies::Durable);
             let mut file = transaction.get(&Key::file(name))?.unwrap_or_default();
             if let Some(kept) = file.checkpoints.iter_mut().find(|kept| kept.attempt == attempt) {
-                kept.mark = Some(mark);
+                kept.mark = Some(Box::new(mark));
                 if mark == Mark::Settled {
                     let of_cluster =
                         transaction.head()?.policy.map_or(u32::MAX, |policy| policy.keep);

@@ -52,7 +52,7 @@ impl KeptCheckpoint {
 
     /// The job that has deleted its file, if one has.
     pub fn deleter(&self) -> Option<RunId> {
-        match self.mark {
+        match self.mark.as_deref().copied() {
             Some(Mark::DeletedBy(job)) => Some(job),
             _ => None,
         }

@@ -332,7 +332,7 @@ pub fn encode_checkpoints(checkpoints: &[KeptCheckpoint]) -> Vec<u8> {
         replaces: kept.replaces,
         lineage: kept.lineage.map(Into::into),
         save: kept.save.as_deref().map(Into::into),
-        mark: kept.mark.map(Into::into),
+        mark: kept.mark.as_deref().copied().map(Into::into),
         pin: encode_pin(kept.pin),
     }))
 }
@@ -351,7 +351,7 @@ pub fn decode_checkpoints(list: &[u8]) -> Result<Vec<KeptCheckpoint>, Malformed>
             replaces: checkpoint.replaces,
             lineage: optional(checkpoint.lineage, "lineage")?,
             save: optional(checkpoint.save, "save")?.map(Box::new),
-            mark: optional(checkpoint.mark, "mark")?,
+            mark: optional(checkpoint.mark, "mark")?.map(Box::new),
             pin: decode_pin(checkpoint.pin)?,
         })
     })

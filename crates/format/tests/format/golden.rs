@@ -119,7 +119,7 @@ impl Golden {
             closes: 2,
         };
         file.checkpoints[0].save = Some(Box::new(save.clone()));
-        file.checkpoints[0].mark = Some(Mark::Settled);
+        file.checkpoints[0].mark = Some(Box::new(Mark::Settled));
         let keeps = Some(Checkpoint(40));
         let save =
             DraftSave { save: Some(save), keeps, counted: vec![RunId(9)], is_uncommitted: true };

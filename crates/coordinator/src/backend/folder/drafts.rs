@@ -132,7 +132,7 @@ impl InFolder {
         record: &mut File,
     ) -> Result<(), SheafError> {
         for kept in record.checkpoints.iter_mut().filter(|_| start.job.is_some()) {
-            kept.mark = owner.retrying(|| self.folder.mark_of(kept)).await?;
+            kept.mark = owner.retrying(|| self.folder.mark_of(kept)).await?.map(Box::new);
         }
         Ok(())
     }
@@ -554,7 +554,7 @@ impl Drafts for InFolder {
         };
         let kept = found.description?.checkpoint;
         let mark = retrying(context, || self.folder.mark_of(&kept)).await?;
-        Ok(Some(KeptCheckpoint { mark, ..kept }))
+        Ok(Some(KeptCheckpoint { mark: mark.map(Box::new), ..kept }))
     }
 
     async fn mark(

@@ -249,7 +249,8 @@ impl Backend for InFolder {
             Purpose::Load(number) => {
                 let mut kept = self.open_load(attempt, file, number).await?;
                 if number.is_none() && kept.is_provisional() {
-                    kept.mark = attempt.retrying(|| self.folder.mark_of(&kept)).await?;
+                    kept.mark =
+                        attempt.retrying(|| self.folder.mark_of(&kept)).await?.map(Box::new);
                 }
                 Some(kept)
             }
