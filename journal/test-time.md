@@ -117,3 +117,20 @@ No script's limits, timing or workload changed. To look for such races, run `tes
 | the scripts share one cache of compiled programs | Many compiled the same C file |
 
 The release build took 613 s, with 2,481 s of processor time, while other work kept the load near 150. That is no figure for an idle machine.
+
+## What the parallel build costs
+
+An idle machine of 32 cores ran 5ba9d2ef and 56f6b6bf in turn, three times each, with `sheaf bench -n 16 --nodes 4`. The figures are medians in seconds, with their ranges. Each was built once.
+
+| | 5ba9d2ef | 56f6b6bf |
+| --- | ---: | ---: |
+| a cold `cargo build --release -p sheaf-cli` | 480 | 181 |
+| the command's size | 41 MB | 69 MB |
+| 2 GB of `cirrus` on servers: save | 1.69 (1.53–1.77) | 1.75 (1.69–1.97) |
+| its restart | 0.75 (0.70–0.91) | **1.01 (0.98–1.33)** |
+| the same in a folder: save | 0.82 (0.82–1.38) | 0.87 (0.79–0.92) |
+| its restart | 0.72 (0.60–0.74) | 0.76 (0.68–0.83) |
+| 64 MB of `tiny` in a folder: save | 0.094 (0.093–0.098) | 0.102 (0.098–0.109) |
+| its restart | 0.194 (0.184–0.202) | 0.208 (0.201–0.215) |
+
+Every median is worse, and the restart on servers by 35%. The later commit also has checksums on all bulk data, so this does not say how much is due to the build.

@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::known::{CRAWLING_AGGREGATOR, Failure, surprises};
+use common::known::{CRAWLING_AGGREGATOR, Failure, LEADER_DIES_BEFORE_REFUSING, surprises};
 use common::{catches, holds, holds_but_for};
 use sheaf_net::{InjectedBug, Step};
 use sheaf_sim::Scenario::{
@@ -168,6 +168,15 @@ fn a_node_that_has_lost_power_is_given_up_in_time_although_it_boots_again() {
 #[should_panic = "known issue"]
 fn a_second_death_does_not_put_off_the_outcome() {
     holds_but_for(Scenario::TwoDeaths, 20, Failure(Promise::Progress, "a rank died at"));
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_leader_that_dies_while_it_waits_for_a_quorum_does_not_put_off_the_refusal() {
+    if let Some(violation) = simulate(Racks, 385, None, None).violation {
+        assert!(LEADER_DIES_BEFORE_REFUSING.matches(&violation), "{violation}");
+        panic!("known issue: {violation}");
+    }
 }
 
 #[test]

@@ -89,5 +89,9 @@ async fn save_past_target(world: &Arc<World>, host: &Host, has_long_tasks: bool)
     drop(stuck);
     world.sleep(SECOND).await;
     world.fault_log.forget();
+    if has_long_tasks {
+        // One rank now reads all their files, as in `LoneReader`.
+        world.limit_disk_latency(distant::LATENCY / 8);
+    }
     check_after_faults(world, host, &[file]).await;
 }

@@ -8,8 +8,12 @@ use sheaf_sim::{Promise, Violation};
 pub const CRAWLING_AGGREGATOR: Failure =
     Failure(Promise::Progress, "too long, with no aggregator but one that crawls");
 
-/// The open bugs that random faults meet now and then. Each has a scenario that is expected to fail.
-const OPEN_BUGS: [Failure; 1] = [CRAWLING_AGGREGATOR];
+/// Only seed 385 of `racks` is known to show this, so the words name its very time.
+pub const LEADER_DIES_BEFORE_REFUSING: Failure =
+    Failure(Promise::Progress, "a call took 60.85558667s, 155.58667ms too long");
+
+/// The open bugs that random faults meet now and then. Each has a test that is expected to fail.
+const OPEN_BUGS: [Failure; 2] = [CRAWLING_AGGREGATOR, LEADER_DIES_BEFORE_REFUSING];
 /// Besides the first, one seed in so many may meet those. If more do, something else has gone wrong.
 const SEEDS_PER_OPEN_BUG: u64 = 1000;
 
