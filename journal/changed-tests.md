@@ -748,6 +748,7 @@ A tester of the servers' fixes read the first two of these. The third had no sec
 | `stuck-long-tasks`, again | seed 96 was read in 30.005 s by one rank, with no fault in force. The last reads now have a latency of 1.25 ms at most. No second reader | **looser**; `lone-reader` is expected to fail for that cause |
 | `racks` | seed 385 is refused 0.16 s late, since its leader dies after 38 s without a quorum. Exactly that time is expected, and has a test of its own. No second reader | **looser** by one seed |
 | `what_is_set_aside_is_freed_only_for_lack_of_room`, which is new | it failed once under load. The log shows a repair of that file beginning 37 ms before its removal, which then freed too little. On servers one `NO_SPACE` is now allowed, if the file has gone and the next save succeeds | **looser**, for a bug that is listed |
+| `fortran_copy_without_memory_is_no_memory`, which is new | in 5 of 30 runs the model's own `allocate` failed under the limit on addresses. With one arena of `malloc` none of 30 did | the same verdict |
 | `test_handles.py` | its jobs are killed after a provisional close, so it exports the newest checkpoint by its number. No second reader | the same bytes |
 | `test_modes_sizes_errors_and_communicators` | it asked that five closes at once leave one checkpoint. One more may now stay, as the last whole version. No second reader | **looser**, by the rule of provisional closes |
 | `pnetcdf_abort.c`, again | it can hold two handles in place of one. No second reader | the same steps |

@@ -41,6 +41,8 @@ end program
 """
 (SCRATCH / "model.f90").write_text(SOURCE)
 model = build("gfortran", SCRATCH / "model.f90")
-done = attempt(RELEASE / "sheaf", "run", "-n", 2, "--", "prlimit", "--as=2200000000", model, **Folder().env)
+# The C library reserves 64 MB of addresses for each arena, which could leave the model no room for its own array.
+settings = Folder().env | {"MALLOC_ARENA_MAX": "1"}
+done = attempt(RELEASE / "sheaf", "run", "-n", 2, "--", "prlimit", "--as=2200000000", model, **settings)
 statuses = list(map(int, done.stdout.split()))
 verdict(statuses == [OK, NO_MEMORY, NO_MEMORY, NO_MEMORY, OK] * 2, f"the calls gave {statuses}")
