@@ -35,6 +35,8 @@ fn matches(routes: &Routes, path: &Path) -> bool {
 }
 
 fn stand_in_for(path: &Path) -> Option<PathBuf> {
+    // The look may come from within the reading of the routes, which must not be waited for needlessly.
+    std::env::var_os("SHEAF_FILES")?;
     if !matches(&ROUTES, path) {
         return None;
     }
