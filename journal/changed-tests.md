@@ -752,3 +752,9 @@ A tester of the servers' fixes read the first two of these. The third had no sec
 | `test_handles.py` | its jobs are killed after a provisional close, so it exports the newest checkpoint by its number. No second reader | the same bytes |
 | `test_modes_sizes_errors_and_communicators` | it asked that five closes at once leave one checkpoint. One more may now stay, as the last whole version. No second reader | **looser**, by the rule of provisional closes |
 | `pnetcdf_abort.c`, again | it can hold two handles in place of one. No second reader | the same steps |
+
+## Balancing a save
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `a_leader_that_dies_while_it_waits_for_a_quorum_…`, and `known.rs` | it replayed seed 385 of `racks`, and knew the bug by that seed's exact time. It now runs `death-at-refusal`, a quarter of whose seeds show the bug, and the judge names the bug from its log of faults: a node died while servers were short, at least 10 s before the deadline, and the call ended within 30 s of that | the same bug, from any seed. **Looser** in that any seed of a sweep may meet it, within the same allowance of one in 1,000 |

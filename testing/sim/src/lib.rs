@@ -110,6 +110,8 @@ pub enum Scenario {
     HungAndPaused,
     /// As `TooFew`, where a rank is paused before a save is refused, or just as it is.
     PausedRefusal,
+    /// As `DeadAndCrawling`, where the coordinator's node loses power just as it refuses a save.
+    DeathAtRefusal,
     /// Faults strike between the last steps of a call that commits nothing.
     LateEnds,
     /// The only aggregator crawls, and three jobs need it for minutes.
@@ -386,9 +388,10 @@ pub fn simulate(
         Scenario::LostChanges => cluster = scripted::lost_changes::cluster(&rng, &cluster),
         Scenario::Unverified => cluster = scripted::unverified::cluster(&cluster),
         Scenario::TooFew if rng.one_in(2) => cluster = scripted::too_few::cluster(&rng),
-        Scenario::SlowFirstTry | Scenario::DeadAndCrawling | Scenario::RoomReturns => {
-            cluster = world::plain_cluster(3, 2, 1, 64)
-        }
+        Scenario::SlowFirstTry
+        | Scenario::DeadAndCrawling
+        | Scenario::DeathAtRefusal
+        | Scenario::RoomReturns => cluster = world::plain_cluster(3, 2, 1, 64),
         Scenario::HungAndPaused | Scenario::PausedRefusal => {
             cluster = world::plain_cluster(2, 1, 1, 256)
         }

@@ -155,6 +155,7 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::HungAndPaused => return too_few::pause_hung_server(world).await,
         Scenario::TwoLacks => return too_few::lack_servers_then_aggregators(world).await,
         Scenario::PausedRefusal => return too_few::pause_at_refusal(world).await,
+        Scenario::DeathAtRefusal => return too_few::die_at_refusal(world).await,
         Scenario::LateEnds => return crate::scripted::late_ends::play(world, host).await,
         Scenario::CrawlingAggregator => {
             return crate::scripted::late_ends::crawl_through_aggregators(world).await;

@@ -173,10 +173,7 @@ fn a_second_death_does_not_put_off_the_outcome() {
 #[test]
 #[should_panic = "known issue"]
 fn a_leader_that_dies_while_it_waits_for_a_quorum_does_not_put_off_the_refusal() {
-    if let Some(violation) = simulate(Racks, 385, None, None).violation {
-        assert!(LEADER_DIES_BEFORE_REFUSING.matches(&violation), "{violation}");
-        panic!("known issue: {violation}");
-    }
+    holds_but_for(Scenario::DeathAtRefusal, 100, LEADER_DIES_BEFORE_REFUSING);
 }
 
 #[test]

@@ -19,7 +19,7 @@ use sheaf_core::{SheafError, Status};
 
 use super::{Effect, FaultLog, LoggedFault, SETTLING_TIME, Span};
 use crate::site::Site;
-use crate::times::{REFUSAL, SECOND, SILENCE};
+use crate::times::{OUTCOME_AFTER_DEATH, REFUSAL, SECOND, SILENCE};
 
 /// Ample for working around all tolerable faults at once, and far less than a fault can last.
 pub const LONGEST_CALL: Duration = Duration::from_secs(30);
@@ -33,6 +33,8 @@ const PAUSES: Duration = Duration::from_secs(18);
 const ROUND_TRIPS: u32 = 100;
 /// With this much delay each way, the answer to a ping can come after its link has been given up.
 const SILENCING_DELAY: Duration = Duration::from_millis(1500);
+/// A refusal comes after about 40 s, and leaves this much of its 60 even beside a server that crawls.
+const SPARE_AT_REFUSAL: Duration = Duration::from_secs(10);
 /// The longest that a save may take at full size, by `docs/benchmarking.md`.
 const CEILING: Duration = Duration::from_secs(240);
 
@@ -154,6 +156,23 @@ impl FaultLog {
             && self.time_with_only_slow_aggregators(entered, now) >= now.saturating_sub(deadline)
     }
 
+    /// Whether a call in `span` has missed its `deadline` only by waiting for a node that died while too few
+    /// servers were left, and before a refusal was due. This excuses nothing. It only names an open bug.
+    pub fn is_late_for_death_before_refusal(
+        &self,
+        span: Span,
+        deadline: Duration,
+        now: Duration,
+    ) -> bool {
+        let is_death = |fault: &&LoggedFault| fault.effect == Effect::Fatal && span.has(fault.site);
+        let deaths = Vec::from_iter(self.all.lock().iter().filter(is_death).map(|it| it.from));
+        deaths.into_iter().any(|death| {
+            death + SPARE_AT_REFUSAL <= deadline
+                && now <= death + OUTCOME_AFTER_DEATH
+                && self.is_short_at(death, Some(span.lane))
+        })
+    }
+
     /// For how long a call between two moments had to use something that was slow.
     fn time_slowed(&self, from: Duration, until: Duration) -> Duration {
         self.time_with_slow_servers(from, until) + self.time_with_only_slow_aggregators(from, until)
@@ -270,6 +289,24 @@ mod tests {
         assert!(is_named(2 * SECOND, 20));
         assert!(!is_named(2 * SECOND, 19));
         assert!(!is_named(SECOND, 80));
+    }
+
+    #[test]
+    fn only_a_death_that_explains_a_late_refusal_is_named_for_it() {
+        let is_named = |failed_servers: u16, death: u32, now: u32| {
+            let log = FaultLog::new(Arc::new(plain_cluster(8, 2, 1, 64)));
+            let began = Duration::ZERO;
+            for id in 0..failed_servers {
+                log.add(Site::Server(ServerId(id)), Effect::Impaired, began, FOR_EVER);
+            }
+            log.add(Site::Node { lane: 0, node: 0 }, Effect::Fatal, death * SECOND, began);
+            let span = Span { lane: 0, job_began: began, call_began: began, is_join: false };
+            log.is_late_for_death_before_refusal(span, REFUSAL, now * SECOND)
+        };
+        assert!(is_named(2, 38, 61));
+        assert!(!is_named(1, 38, 61), "enough servers were left");
+        assert!(!is_named(2, 38, 69), "the death does not explain so long a wait");
+        assert!(!is_named(2, 52, 74), "the refusal was overdue before it");
     }
 
     #[test]

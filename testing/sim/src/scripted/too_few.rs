@@ -144,6 +144,26 @@ pub async fn crawl(world: &Arc<World>) {
     }
 }
 
+/// As [`crawl`], where the coordinator's node loses power once it has decided the second save, and before it
+/// has told anybody.
+pub async fn die_at_refusal(world: &Arc<World>) {
+    let die = async {
+        world.triggers.wait_for(Trigger::Success, 0).await;
+        world.triggers.wait_for(Trigger::Step(Step::Opened), 0).await;
+        let decided = world.triggers.wait_for(Trigger::Step(Step::Decided), 0);
+        let site = decided.await.expect("the save is decided").site;
+        world.fault_log.add(site, Effect::Fatal, world.now(), Duration::ZERO);
+        world.switch_off(site);
+        let _dark = world.impose(&[Condition::Cut(Some(site), None)]);
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        () = die => {}
+        () = crawl(world) => {}
+    }
+}
+
 /// Of two servers, one has a sync hang and is then paused. Its own count of the stall leaves the pause out.
 pub async fn pause_hung_server(world: &Arc<World>) {
     let pause = async {

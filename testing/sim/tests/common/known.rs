@@ -8,9 +8,9 @@ use sheaf_sim::{Promise, Violation};
 pub const CRAWLING_AGGREGATOR: Failure =
     Failure(Promise::Progress, "too long, with no aggregator but one that crawls");
 
-/// Only seed 385 of `racks` is known to show this, so the words name its very time.
+/// The same holds for this.
 pub const LEADER_DIES_BEFORE_REFUSING: Failure =
-    Failure(Promise::Progress, "a call took 60.85558667s, 155.58667ms too long");
+    Failure(Promise::Progress, "too long, after a node died just before the refusal");
 
 /// The open bugs that random faults meet now and then. Each has a test that is expected to fail.
 const OPEN_BUGS: [Failure; 2] = [CRAWLING_AGGREGATOR, LEADER_DIES_BEFORE_REFUSING];

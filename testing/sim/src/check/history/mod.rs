@@ -284,9 +284,12 @@ pub fn check_promptness(world: &World, span: Span, entered: Duration, ending: En
     if let Some(deadline) =
         deadline.filter(|deadline| now > *deadline && !has_just_woken(*deadline))
     {
-        let cause = match world.fault_log.is_late_for_crawling_aggregator(entered, deadline, now) {
-            true => ", with no aggregator but one that crawls",
-            false => "",
+        let cause = if world.fault_log.is_late_for_crawling_aggregator(entered, deadline, now) {
+            ", with no aggregator but one that crawls"
+        } else if world.fault_log.is_late_for_death_before_refusal(span, deadline, now) {
+            ", after a node died just before the refusal"
+        } else {
+            ""
         };
         let description = format!(
             "a call took {:?}, {:?} too long{cause}",
