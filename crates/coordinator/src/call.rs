@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::try_join;
+use futures::future::{try_join, try_join_all};
 use sheaf_core::arrays::{Contents, Inventory, Unheld};
 use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
 use sheaf_core::folder::Format;
@@ -16,6 +16,7 @@ use sheaf_core::numbers::is_out_of_service;
 use sheaf_core::overlap;
 use sheaf_core::plan::Domains;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
+use sheaf_core::scatter;
 use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
 use sheaf_core::{
     AttemptId, ByteRange, Checkpoint, FileName, Outcome, Phases, Report, SheafError, Status,
@@ -43,6 +44,14 @@ async fn keep_pinging(context: &Context, tree: &dyn JobTree, retry: RetryPolicy<
         context.host.sleep(timeouts::tree_ping(&context.cluster)).await;
         retry.watch(tree.ping()).await;
     }
+}
+
+/// Whether all these `segments` are known to have long runs. Tasks deal with an index that cannot be read.
+async fn have_long_runs(context: &Context, root: &Root, segments: Vec<Segment>) -> bool {
+    let (reader, cluster) = (context.reader(root), &context.cluster);
+    let indexes = try_join_all(Vec::from_iter(segments.iter().map(|it| reader.entries(it))));
+    let indexes = context.host.timeout(timeouts::link_silence(cluster), indexes).await;
+    matches!(indexes, Some(Ok(all)) if all.iter().all(|it| scatter::has_long_runs(cluster, it)))
 }
 
 /// By how much the `declared` bytes have shrunk in their `segments`. Those also store what was compacted.
@@ -346,7 +355,10 @@ impl<'a> RunningCall<'a> {
         let image = self.attempt.manifest(&kept.root).await?;
         // The read may be running again after a repair. Each earlier pass has used up an epoch.
         let first_pass = Pass(self.attempt.last_epoch.0 + 1);
-        let passes = self.planner().load(summary.sketch, kept.size, image, first_pass).await;
+        let samples = Vec::from_iter(scatter::samples(&image).into_iter().cloned());
+        let are_long = have_long_runs(self.attempt.context, &kept.root, samples);
+        let passes =
+            self.planner().load(summary.sketch, kept.size, image, first_pass, are_long).await;
         let is_scattered = |planned: &PlannedTask| matches!(*planned.task, Task::Scatter(..));
         if passes.iter().any(|pass| pass.tasks.iter().any(is_scattered)) {
             // Nodes that get no task may still have to relay, or to keep a page.

@@ -28,13 +28,14 @@ pub enum Moves {
 
 impl Planner<'_> {
     /// Plans a read of `image`, which has `size` bytes. No pass of the call may have had a number from
-    /// `first_pass` on.
+    /// `first_pass` on. It goes by ranges if the image `has_long_runs`.
     pub async fn load(
         &self,
         sketch: Sketch,
         size: u64,
         image: Manifest,
         first_pass: Pass,
+        has_long_runs: impl Future<Output = bool>,
     ) -> Vec<LoadPass> {
         let image = image.without_parts();
         let in_one_pass = |tasks| vec![LoadPass { tasks, moves: Moves::All }];
@@ -45,6 +46,7 @@ impl Planner<'_> {
         if matches!(self.domains, Domains::Local | Domains::Gather)
             && self.tree.has_memory_to_scatter()
             && scatter::suits(self.cluster, &image, &cells)
+            && !has_long_runs.await
             && let Some(passes) = self.scatter(&image, &cells, first_pass).await
         {
             return passes;

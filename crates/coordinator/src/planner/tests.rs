@@ -83,7 +83,7 @@ impl Job {
 
     fn load(&self, image: Manifest) -> Vec<PlannedTask> {
         self.plan(Domains::Local, async |planner, sketch| {
-            planner.load(sketch, self.bytes, image, Pass(1)).await.remove(0).tasks
+            planner.load(sketch, self.bytes, image, Pass(1), async { false }).await.remove(0).tasks
         })
     }
 }

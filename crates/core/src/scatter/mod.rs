@@ -19,5 +19,7 @@ mod wants;
 
 pub use groups::{Groups, straight_peers};
 pub use pages::{KEEPERS, Page, Pages, most_pieces};
-pub use passes::{Painting, ScatterPlan, is_dense, parts_of_crowded, plan, suits};
+pub use passes::{
+    Painting, ScatterPlan, has_long_runs, is_dense, parts_of_crowded, plan, samples, suits,
+};
 pub use wants::{PIECE_BYTES, PageMerge, PageWants};

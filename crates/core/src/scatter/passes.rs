@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use super::{Page, Pages, most_pieces, straight_peers};
 use crate::band::{Band, Member, bands_within};
-use crate::image::Manifest;
+use crate::image::{Entry, Manifest, Segment};
 use crate::plan::CellStats;
 use crate::range::scale;
 use crate::{ByteRange, Cluster};
@@ -33,6 +33,12 @@ const MAX_LAYERS: usize = 1 << 10;
 /// Each task of a band lists the holes that updates have cut in it. This many in all bound the
 /// coordinator's memory.
 const MAX_REPEATED: usize = 1 << 20;
+
+/// How many indexes the root reads before it scatters.
+const SAMPLES: usize = 3;
+/// A window is read by ranges if it has no more runs than one for every so many bytes of a stripe: 12 with
+/// the largest.
+const STRIPE_PER_RUN: u64 = 80 << 10;
 
 /// A restart by segments.
 #[derive(Debug)]
@@ -62,6 +68,27 @@ pub fn suits(cluster: &Cluster, image: &Manifest, cells: &[(ByteRange, CellStats
         && image.layers.len() <= MAX_LAYERS
         && is_finely_interleaved(cluster, image)
         && image.bands().map(repeated).sum::<usize>() <= MAX_REPEATED
+}
+
+/// A few segments of `image` that stand for its gathered ones.
+pub fn samples(image: &Manifest) -> Vec<&Segment> {
+    let gathered = image.bands().filter(|band| band.is_gathered()).flat_map(Band::members);
+    let all: Vec<_> = gathered.map(|member| &*member.segment).collect();
+    all.iter().copied().step_by(all.len().div_ceil(SAMPLES).max(1)).collect()
+}
+
+/// Whether a window of the file takes so much from the segment with these `entries`, if it takes any, that
+/// reading by ranges wastes nothing.
+pub fn has_long_runs(cluster: &Cluster, entries: &[Entry]) -> bool {
+    let window = cluster.group_bytes();
+    let (mut windows, mut next) = (0, 0);
+    for range in entries.iter().flat_map(|entry| entry.extents.iter()) {
+        let end = range.end.div_ceil(window);
+        windows += end.saturating_sub(next.max(range.start / window));
+        next = end;
+    }
+    let bytes: u64 = entries.iter().map(|entry| entry.extents.bytes()).sum();
+    bytes / windows.max(1) * (cluster.stripe / STRIPE_PER_RUN) >= window
 }
 
 /// Takes out those `cells` that have more pieces than a page may, and gives their parts, to be counted

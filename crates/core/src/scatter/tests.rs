@@ -137,6 +137,17 @@ fn few_writers_little_data_and_tiny_pieces_are_read_by_ranges() {
 }
 
 #[test]
+fn runs_are_long_if_a_window_of_the_file_has_few() {
+    let are_long = |run: u64, period: u64| {
+        let extents = (0..64).map(|number| ByteRange::at(number * period, run)).collect();
+        has_long_runs(&job(16), &[crate::image::Entry { extents, data: Default::default() }])
+    };
+    assert!(are_long(4 * MIB, 512 * MIB));
+    assert!(are_long(MIB / 8, MIB / 4));
+    assert!(!are_long(MIB / 8, 8 * MIB));
+}
+
+#[test]
 fn many_writers_that_do_not_interleave_are_read_by_ranges() {
     let side_by_side = gathered(32).map_segments(|it| {
         segment(it.id.serial, ByteRange::at(u64::from(it.id.serial) * 2 * MIB, 2 * MIB), 2 * MIB)
