@@ -19,7 +19,7 @@ The seeds that are named are those of 5ba9d2ef. The last column was measured on 
 | `stuck-long-tasks`: 3 of 300, once it had that many | With `keep` at 1, a read-back was given up after 10 s and twice the time of the writing, although it was getting on. Reads are not pipelined as writes are, so in a distant folder no older checkpoint would ever expire | It is given up only after so long a silence | `slow-read-back` | 12 of 12 |
 | `flat`: 1 of 12,000 | A save was put aside, and a purge took its manifest meanwhile. When it went on, it said `SHEAF_CORRUPT`, although no checkpoint was damaged | It says `SHEAF_UNAVAILABLE`, as for any other file of its own | a test in `folder/src/tests/changes.rs` | it is exact |
 | `segments`: 1 of 12,000 | Two outages of 19.8 s had a break of 1.4 s, in which the save wrote but no renewal of its lease fell. So they passed for one, and its conflict became a refusal | A description that has been written ends an outage, as a renewal does | `missed-break` | 50 of 50 |
-| `flat-user`: 709 at fa1f430f | A person put an expired image back at a free `DIR/FILE` while a restart published its successor, which destroyed it. The successor's claim to that file had been withdrawn, but since ade21675 only by a spare mark on its checkpoint's directory. Its staged link lay in the turn, where there is none. Neither caches nor exchanges played a part | A staged image's claim is checked against the spare mark of its checkpoint. That takes calls only if the image does claim the file | a test in `folder/src/tests/changes.rs` | it is exact |
+| `flat-user`: 709 at fa1f430f | A person put an expired image back at a free `DIR/FILE` while a restart published its successor, which destroyed it. The successor's claim to that file had been withdrawn, but since ade21675 only by a spare mark on its checkpoint's directory. Its staged link lay in the turn, where there is none. Neither caches nor exchanges played a part | A staged image's claim counts only in the save that has made it, and only while no directory has its spare mark. That takes calls only if the image does claim the file. The first fix found the spare mark through the description, and so still destroyed the file if that or the whole directory was lost meanwhile | a test in `folder/src/tests/changes.rs` | it is exact |
 | `flat-race`: 40 at fa1f430f | A save read the images in doubt only among those that should stay. One of them was edited, so an older one stayed instead. That was in doubt too, was not read and did not count, so yet another stayed. No pin was involved | For each image that proves spoilt, the one that stays instead is read | a test in `folder/src/tests/making_up.rs` | it is exact |
 | `segments-closes`: 356 at fa1f430f | An error put off the expiry of a replaced close. The next save looked at no older checkpoint, since the file had fewer than it keeps | It looks if a number that its base has replaced is still there. To look always would cost every early save a read of each description, so two misses in a row are still not made up for at once | the same file | it is exact |
 | `retiring`: 1455401034 | The only aggregator was so slow that its links kept falling silent. The call was refused after 72 s | **None**: see below | `crawling-aggregator`, which is expected to fail | 19 of 2,000 |

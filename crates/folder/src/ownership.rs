@@ -469,8 +469,7 @@ impl Change {
         if !mark.claims(stamp) {
             return Ok(false);
         }
-        // A restart stages an image again, but its spare mark stays on its checkpoint's directory.
-        if image == self.staged_image() && self.has_spare_of(&mark).await? {
+        if image == self.staged_image() && !self.has_staged_claim(&mark).await? {
             return Ok(false);
         }
         self.may_speak_for(parent_dir(image), stamp).await

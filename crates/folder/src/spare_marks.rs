@@ -25,13 +25,20 @@ impl Change {
         folder.files.set_spare_mark(dir, mark.0).await.map_err(folder.cannot("mark", dir))
     }
 
-    /// Whether the image that bears `mark` has a spare one. This serves for a name outside its checkpoint.
-    pub(super) async fn has_spare_of(&self, mark: &Mark) -> Result<bool, SheafError> {
-        let kept = self.checkpoints.record().await?.checkpoints;
-        let Some(own) = kept.iter().find(|it| mark.is_saved_by(it.attempt)) else {
+    /// Whether the staged image, which bears this `mark`, still has its claim. That serves only the save that
+    /// has made it. Any other change has staged a committed image, whose directory alone can show the claim in force.
+    pub(super) async fn has_staged_claim(&self, mark: &Mark) -> Result<bool, SheafError> {
+        let attempt = self.ticket.attempt;
+        if !mark.is_saved_by(attempt) {
             return Ok(false);
-        };
-        Ok(!self.spare_mark(&self.image_of(own.number, own.attempt)).await?.is_missing())
+        }
+        // Its directory may have lost the description and the image.
+        for number in self.checkpoints.numbers().await?.into_iter().rev() {
+            if self.spare_mark(&self.image_of(number, attempt)).await?.is_saved_by(attempt) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// The mark on `image`, less any claim that has been withdrawn.

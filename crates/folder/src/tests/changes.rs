@@ -274,8 +274,9 @@ fn a_resumed_save_whose_list_was_purged_reports_no_damage() {
     });
 }
 
-#[test]
-fn an_expired_image_is_spared_if_it_is_put_back_while_its_successor_is_staged_again() {
+/// A person puts an expired image back while a restart has its successor staged, and the successor's
+/// directory meets with this `loss`.
+fn put_back_an_expired_image_while_its_successor_is_staged(loss: fn(&std::path::Path)) {
     let temp = TempFolder::new();
     temp.run(async {
         let (shown, precious) = (temp.path(file().as_str()), temp.path("precious"));
@@ -291,8 +292,27 @@ fn an_expired_image_is_spared_if_it_is_put_back_while_its_successor_is_staged_ag
         restart.stage_image_or_copy(Checkpoint(2), &image).await.unwrap();
         restart.take_turn(|| ready(Ok(()))).await.unwrap();
 
+        loss(&temp.path("out/f.sheaf/2"));
         fs::rename(&precious, &shown).unwrap();
-        let is_published = restart.publish(Checkpoint(2), second.id, Commit::Own).await.unwrap();
-        assert_eq!((is_published, temp.published()), (false, Some(1)));
+        let is_published = restart.publish(Checkpoint(2), second.id, Commit::Own).await;
+        assert_eq!(temp.published(), Some(1), "{is_published:?}");
+        assert_eq!(is_published, Ok(false));
     });
+}
+
+#[test]
+fn an_expired_image_is_spared_if_it_is_put_back_while_its_successor_is_staged_again() {
+    put_back_an_expired_image_while_its_successor_is_staged(|_| ());
+}
+
+#[test]
+fn an_expired_image_is_spared_if_its_staged_successor_loses_its_description() {
+    put_back_an_expired_image_while_its_successor_is_staged(|dir| {
+        fs::remove_file(dir.join(sheaf_core::folder::DESCRIPTION)).unwrap();
+    });
+}
+
+#[test]
+fn an_expired_image_is_spared_if_its_staged_successor_loses_its_directory() {
+    put_back_an_expired_image_while_its_successor_is_staged(|dir| fs::remove_dir_all(dir).unwrap());
 }
