@@ -758,3 +758,10 @@ A tester of the servers' fixes read the first two of these. The third had no sec
 | test | what changed | verdict |
 | --- | --- | --- |
 | `a_leader_that_dies_while_it_waits_for_a_quorum_…`, and `known.rs` | it replayed seed 385 of `racks`, and knew the bug by that seed's exact time. It now runs `death-at-refusal`, a third of whose seeds show the bug, and the judge names the bug from its log of faults: a node died while servers were short, at least 10 s before the deadline, and the call ended within 30 s of that | the same bug, from any seed. **Looser** in that any seed of a sweep may meet it, within the same allowance of one in 1,000 |
+
+## Fill values that change
+
+| test | what changed | what is as strict |
+| --- | --- | --- |
+| `a_cell_that_no_save_has_held_has_the_fill_value_and_any_other_is_inherited` | Its last save gave no `_FillValue`, and it demanded that the earlier one stay, against row 65. That save now gives one | `no_cell_keeps_a_fill_value_that_a_later_save_changes_or_omits` demands zeros, or in `flat` a refusal that leaves the file as it was |
+| `folder/flat_file_keeps_an_earlier_fill_value` | It also accepts a refusal that names the array, if a save with the earlier value then works | the same test |

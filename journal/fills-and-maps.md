@@ -24,13 +24,29 @@ A manifest has fills only if its save leaves a gap, and its oldest layer is not 
 
 - A restart on another grid of an image with fills is not scattered, since ranks can clear their pieces only with zeros. It goes by ranges.
 - A window that meets a fill is painted first and then overwritten, which is one more pass over memory.
-- `flat` writes the fills out. They are then ordinary bytes, so a later change of `_FillValue` does not reach them there. In `segments` and on servers it does.
+- `flat` writes the fills out. They are then ordinary bytes, so a later change of `_FillValue` cannot reach them there, and [is refused](#when-the-value-changes).
 
 Neither time has been measured.
 
 ## A wrong guess
 
 The first version gave fills to every checkpoint that had a list of arrays, an imported one too. But a hole in an imported file is zeros that a sparse copy has left out, so it must stay zero.
+
+## When the value changes
+
+Three cases gave a wrong cell with no error. A flat file kept -9 after a save gave -5. Every store kept -9 after a save gave none, since a save replaced only the fills that it had.
+And the wrong guess above had a twin: the *next* partial save painted its fill under an import's holes. All were weighed by reasoning, and only the last option was built.
+
+| option for a flat file | verdict |
+| --- | --- |
+| Replace each cell that equals the old value | No. A rank may have saved that very value, and it must be inherited |
+| Write the fill, but leave it out of the index | It would refuse nothing. But a window's checksums cover all that it writes, so each task would need two lists of extents. Painting first, in tasks of their own, would let a replaced writer put a fill over data |
+| Refuse every partial save whose value differs from its base's | No. A whole save with attributes, followed by partial ones without, is right today and would fail |
+| The same, if the base has a cell with the old value | No. The root would read the array, and a model that writes its own land values would still be refused |
+| Record in the manifest which fills were stored as bytes, and which ranges have been wholly held. Refuse only for the former | Chosen. The second list also keeps fills from an import, and spares readers the painting of arrays that have no gaps |
+
+Both lists go by whole arrays. So a flat array that only several partial saves have covered together is still taken to have such cells.
+A flat checkpoint from a build that had fills but not these lists is taken to have none.
 
 ## Maps
 

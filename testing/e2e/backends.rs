@@ -59,6 +59,8 @@ in_both_formats! {
     maps:
         a_masked_mesh_restarts_on_another_map_and_every_reader_sees_its_fill_value,
         a_cell_that_no_save_has_held_has_the_fill_value_and_any_other_is_inherited,
+        no_cell_keeps_a_fill_value_that_a_later_save_changes_or_omits,
+        the_holes_of_an_import_stay_zero_under_a_later_fill_value,
         an_id_that_is_out_of_range_or_owned_twice_is_named_on_all_ranks;
     components:
         components_save_one_checkpoint_with_all_that_any_rank_lists,

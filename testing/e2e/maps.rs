@@ -1,6 +1,8 @@
 //! Arrays that ranks hold by the ids of their cells, and the cells that no rank holds.
 
-use sheaf::{Block, Checkpoint, Element, Job, Map, Metadata, Order, Status, View, ViewMut};
+use sheaf::{
+    Block, Checkpoint, Element, Job, Map, Metadata, Order, SheafError, Status, View, ViewMut,
+};
 
 use crate::rig::*;
 
@@ -100,8 +102,8 @@ pub fn a_masked_mesh_restarts_on_another_map_and_every_reader_sees_its_fill_valu
 pub fn a_cell_that_no_save_has_held_has_the_fill_value_and_any_other_is_inherited() {
     Rig::new().job(2, |job, rank| {
         let mut held_since = [None; ROWS as usize];
-        // The first save gives no fill value, and the last gives none again.
-        for (step, first_row, fill) in [(1, 0, false), (2, 100, true), (3, 10, true), (4, 0, false)]
+        // The first save gives no fill value.
+        for (step, first_row, fill) in [(1, 0, false), (2, 100, true), (3, 10, true), (4, 0, true)]
         {
             let start = [0, first_row + 20 * rank as u64, 0];
             let block = field("salt").part(&start, &[LEVELS, 20, COLUMNS]);
@@ -115,6 +117,59 @@ pub fn a_cell_that_no_save_has_held_has_the_fill_value_and_any_other_is_inherite
             let expected = |_, id: i64| held_since[id as usize / COLUMNS as usize].unwrap_or(never);
             assert!(whole(job, "salt") == everywhere(expected), "step {step}");
         }
+    });
+}
+
+/// Saves the first `rows` of each level as `step`, in every cell.
+fn save_rows(job: &mut Job, step: i32, rows: u64, fill: Option<i32>) -> Result<(), SheafError> {
+    let block = field("salt").part(&[0, 0, 0], &[LEVELS, rows, COLUMNS]);
+    let cells = vec![step; (LEVELS * rows * COLUMNS) as usize];
+    // This one always has gaps, so no layer is ever dense.
+    let masked = Block::whole("masked", Element::Int8, Order::C, &[3]).part(&[0], &[1]);
+    let views = [View::new(&block, &cells), View::new(&masked, &[1i8])];
+    let metadata = fill.map(with_fill_value).unwrap_or_default();
+    job.save_with("f", Checkpoint(step as u64), &views, &metadata).map(drop)
+}
+
+fn has_rows(job: &mut Job, rows: u64, first: i32, rest: i32) -> bool {
+    let cell = |_, id| if (id as u64) < rows * COLUMNS { first } else { rest };
+    whole(job, "salt") == everywhere(cell)
+}
+
+#[test]
+pub fn no_cell_keeps_a_fill_value_that_a_later_save_changes_or_omits() {
+    let is_flat = FORMAT.get() == Some(sheaf::Format::Flat);
+    Rig::new().job(1, |job, _| {
+        save_rows(job, 1, 10, Some(FILL)).unwrap();
+        save_rows(job, 2, 10, Some(FILL)).unwrap();
+        for (step, fill) in [(3, Some(-5)), (4, None), (5, Some(FILL)), (6, Some(0))] {
+            let saved = save_rows(job, step, 10, fill);
+            if is_flat && fill != Some(FILL) {
+                mentions(&refused(saved, Status::Invalid), &["_FillValue of salt"]);
+                assert!(has_rows(job, 10, if step == 6 { 5 } else { 2 }, FILL), "step {step}");
+            } else {
+                saved.unwrap();
+                assert!(has_rows(job, 10, step, fill.unwrap_or(0)), "step {step}");
+            }
+        }
+        // Once a save has held every cell, any fill value will do.
+        save_rows(job, 7, ROWS, Some(-5)).unwrap();
+        for (step, fill) in [(8, Some(FILL)), (9, None), (10, Some(-5)), (11, None)] {
+            save_rows(job, step, 10, fill).unwrap();
+            assert!(has_rows(job, 10, step, 7), "step {step}");
+        }
+    });
+}
+
+#[test]
+pub fn the_holes_of_an_import_stay_zero_under_a_later_fill_value() {
+    let rig = Rig::new();
+    rig.job(1, |job, _| save_rows(job, 1, 10, None).unwrap());
+    succeeds(&mut rig.sheaf("export f out"));
+    succeeds(&mut rig.sheaf("import out f"));
+    rig.job(1, |job, _| {
+        save_rows(job, 3, 10, Some(FILL)).unwrap();
+        assert!(has_rows(job, 10, 3, 0));
     });
 }
 

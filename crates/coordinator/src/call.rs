@@ -19,8 +19,7 @@ use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::scatter;
 use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
 use sheaf_core::{
-    AttemptId, ByteRange, Checkpoint, FileName, Outcome, Phases, Report, SheafError, Status,
-    timeouts,
+    AttemptId, Checkpoint, FileName, Outcome, Phases, Report, SheafError, Status, timeouts,
 };
 use sheaf_net::Step;
 
@@ -129,8 +128,7 @@ impl<'a> RunningCall<'a> {
         (self.attempt.report.bytes, self.attempt.report.pieces) = (summary.bytes, summary.pieces);
         match summary.intent.clone() {
             Intent::Save { file, number, size, inherit, arrays } => {
-                // An imported file has zeros in its holes, whatever the fill values of its arrays.
-                let unheld = Unheld::default();
+                let unheld = Unheld::of_pieces(&arrays);
                 let new = NewCheckpoint { file, number, size, inherit, arrays, unheld };
                 self.save_and_commit(summary, new).await
             }
@@ -283,10 +281,11 @@ impl<'a> RunningCall<'a> {
         base: Option<&KeptCheckpoint>,
     ) -> Result<Root, SheafError> {
         let old = match base {
-            Some(base) => self.attempt.manifest(&base.root).await?.cut_to(ByteRange::new(0, size)),
+            Some(base) => self.attempt.manifest(&base.root).await?,
             None => Manifest::default(),
         };
-        let old = if summary.bytes < size { unheld.inherited(old, size) } else { old };
+        let is_flat = self.attempt.copies_inherited.is_some();
+        let (old, cells) = unheld.inherited(old, (summary.bytes, size), is_flat)?;
         let SavePlan { tasks, old, compactions, fingerprint } = match self.attempt.copies_inherited
         {
             None => self.planner().save(summary.sketch, size, old, self.fingerprints.checked).await,
@@ -303,7 +302,7 @@ impl<'a> RunningCall<'a> {
         let written: Vec<_> = saved.flat_map(|(cell, done)| cell.bands(done)).collect();
         // If nothing was written, the top layer is an old one, and no task can write it again.
         let redoable = if written.is_empty() { &[] } else { &tasks[..] };
-        let manifest = stack(&old, &compactions, written.into_iter());
+        let manifest = Manifest { cells, ..stack(&old, &compactions, written.into_iter()) };
         drop((old, compactions));
         let root = self.attempt.make_durable(manifest, redoable).await?;
         self.attempt.report.phases.sync = self.end_phase();

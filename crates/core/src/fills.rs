@@ -56,6 +56,31 @@ impl Fill {
     }
 }
 
+/// What the saves of an image's arrays have done about their cells. Only the next save of those arrays needs it.
+///
+/// Layers alone cannot show that: an import stores no holes, and a flat save stores its fills as bytes.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CellHistory {
+    /// The ranges in which some save is known to have held every cell. They are sorted and disjoint.
+    #[serde(deserialize_with = "at_most::<MAX_FILLS, _, _>")]
+    pub held: Vec<ByteRange>,
+    /// The fills that a flat save may have copied into the layers, each for a whole array, in order.
+    #[serde(deserialize_with = "at_most::<MAX_FILLS, _, _>")]
+    pub painted: Vec<Fill>,
+}
+
+impl CellHistory {
+    /// Whether its lists are in order, and its fills are sound.
+    pub fn is_sound(&self) -> bool {
+        self.held.is_sorted_by(|a, b| a.end <= b.start) && are_sound(&self.painted)
+    }
+}
+
+/// Whether each of `fills` is sound, and they are sorted and disjoint.
+pub fn are_sound(fills: &[Fill]) -> bool {
+    fills.iter().all(Fill::is_sound) && fills.is_sorted_by(|a, b| a.range.end <= b.range.start)
+}
+
 /// Those of the sorted `fills` that meet `range`.
 pub fn meeting(fills: &[Fill], range: ByteRange) -> &[Fill] {
     let rest = &fills[fills.partition_point(|fill| fill.range.end <= range.start)..];

@@ -20,7 +20,7 @@ use crate::band::{Band, Member, bands_within};
 use crate::codec::{at_most, checked};
 use crate::encoded::Encoded;
 use crate::extents::Extents;
-use crate::fills::{self, Fill, MAX_FILLS};
+use crate::fills::{self, CellHistory, Fill, MAX_FILLS};
 use crate::fingerprint::{Fingerprint, FingerprintKey};
 use crate::{AttemptId, Boot, ByteRange, Cluster, MAX_FILE_SIZE, ObjectId, ServerId};
 
@@ -317,6 +317,8 @@ pub struct Manifest {
     /// A byte that no layer holds has the value given here, or is zero. They are sorted and disjoint.
     #[serde(deserialize_with = "at_most::<MAX_FILLS, _, _>")]
     pub fills: Vec<Fill>,
+    /// It is of the whole image, so a manifest that is cut or made from this one has none.
+    pub cells: CellHistory,
 }
 
 checked! {
@@ -332,8 +334,8 @@ impl Manifest {
         self.layers.len() <= MAX_LAYERS
             && self.layers.iter().all(is_sorted)
             && self.bands().all(Band::is_sound)
-            && self.fills.iter().all(Fill::is_sound)
-            && self.fills.is_sorted_by(|a, b| a.range.end <= b.range.start)
+            && fills::are_sound(&self.fills)
+            && self.cells.is_sound()
     }
 
     /// Whether any of its entries is encoded.
@@ -376,8 +378,9 @@ impl Manifest {
     pub fn footprint(&self, weight: impl Fn(&Segment) -> usize) -> usize {
         let bands = self.bands().map(|band| size_of::<Band>() + size_of_val(band.ranges()));
         let members = self.named().map(|segment| size_of::<Member>() + weight(segment));
-        let fills = self.fills.iter().map(|fill| size_of::<Fill>() + fill.pattern.len());
-        bands.chain(members).chain(fills).sum()
+        let fills = self.fills.iter().chain(&self.cells.painted);
+        let fills = fills.map(|fill| size_of::<Fill>() + fill.pattern.len());
+        bands.chain(members).chain(fills).sum::<usize>() + size_of_val(&self.cells.held[..])
     }
 
     /// The most that the segments which meet any one offset weigh together.
@@ -423,7 +426,7 @@ impl Manifest {
 
     /// The image of these `layers`, which is zero where they have nothing.
     pub fn unfilled(layers: Vec<Vec<Band>>) -> Self {
-        Self { layers, fills: Vec::new() }
+        Self { layers, ..Self::default() }
     }
 
     /// Whether some band has the bytes of more than one node.
@@ -452,6 +455,7 @@ impl Manifest {
 
     /// The same image for those who only read it, in a fraction of the memory.
     pub fn without_parts(mut self) -> Self {
+        self.cells = CellHistory::default();
         self.map_segments(|segment| {
             Arc::new(Segment { index: segment.index.clone(), parts: Vec::new(), ..**segment })
         });

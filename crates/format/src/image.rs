@@ -7,7 +7,7 @@ use prost::{Message, Oneof};
 use sheaf_core::band::{Band, Member};
 use sheaf_core::codec::Malformed;
 use sheaf_core::extents::Extents;
-use sheaf_core::fills::{Fill, MAX_FILLS};
+use sheaf_core::fills::{CellHistory, Fill, MAX_FILLS};
 use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
 use sheaf_core::image::{Blob, Entry, Index, MAX_LAYERS, Manifest, Segment};
 use sheaf_core::{ByteRange, MAX_FILE_SIZE};
@@ -28,6 +28,12 @@ pub struct ManifestSchema {
     /// A list of [`FillSchema`], in file order.
     #[prost(bytes = "bytes", tag = 2)]
     fills: Bytes,
+    /// A list of [`RangeSchema`], in file order. See [`CellHistory`], as for the next.
+    #[prost(bytes = "vec", tag = 3)]
+    held: Vec<u8>,
+    /// A list of [`FillSchema`], in file order.
+    #[prost(bytes = "bytes", tag = 4)]
+    painted: Bytes,
 }
 
 #[derive(Message)]
@@ -73,6 +79,8 @@ impl Stored for Manifest {
         ManifestSchema {
             layers: encode_list(self.layers.iter().map(layer)).into(),
             fills: encode_list(self.fills.iter().map(fill)).into(),
+            held: encode_list(self.cells.held.iter().copied().map(RangeSchema::from)),
+            painted: encode_list(self.cells.painted.iter().map(fill)).into(),
         }
     }
 
@@ -87,6 +95,10 @@ impl Stored for Manifest {
         checked(Self {
             layers: decode_list_from(manifest.layers, MAX_LAYERS, layer)?,
             fills: decode_list_from(manifest.fills, MAX_FILLS, fill)?,
+            cells: CellHistory {
+                held: decode_list(&manifest.held, MAX_FILLS, |it: RangeSchema| it.try_into())?,
+                painted: decode_list_from(manifest.painted, MAX_FILLS, fill)?,
+            },
         })
     }
 }

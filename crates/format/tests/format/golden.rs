@@ -83,6 +83,7 @@ impl Golden {
         self.check_second_version("manifest-encoded", samples::encoded_manifest());
         assert_eq!(samples::filled_manifest().encode()[2], 3);
         self.check("manifest-filled", samples::filled_manifest());
+        self.check("manifest-painted", samples::painted_manifest());
         for (name, kept) in
             [("with-list", samples::kept_with_list(70)), ("encoded", samples::kept_encoded(70))]
         {

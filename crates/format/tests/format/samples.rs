@@ -9,7 +9,7 @@ use sheaf_core::arrays::{Array, Contents, Element, Metadata, Order, Value};
 use sheaf_core::band::{Band, Member};
 use sheaf_core::draft::{DraftBase, DraftMember, DraftRecord, Stage};
 use sheaf_core::encoded::{Codec, Encoded, EncodedBlock};
-use sheaf_core::fills::Fill;
+use sheaf_core::fills::{CellHistory, Fill};
 use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
 use sheaf_core::folder::{Description, FilePolicy, Format};
 use sheaf_core::image::{
@@ -379,4 +379,9 @@ pub fn kept_encoded(number: u64) -> KeptCheckpoint {
 pub fn filled_manifest() -> Manifest {
     let fill = |start, cell: &[u8]| Fill::of_cell(ByteRange::at(start, 1 << 33), cell.to_vec());
     Manifest { fills: vec![fill(3, &[1, 2, 3, 4]), fill(1 << 40, &[0xff])], ..manifest() }
+}
+
+pub fn painted_manifest() -> Manifest {
+    let held = vec![ByteRange::new(0, 3), ByteRange::at(1 << 41, 8)];
+    Manifest { cells: CellHistory { held, painted: filled_manifest().fills }, ..manifest() }
 }
