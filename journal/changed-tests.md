@@ -765,3 +765,5 @@ A tester of the servers' fixes read the first two of these. The third had no sec
 | --- | --- | --- |
 | `a_cell_that_no_save_has_held_has_the_fill_value_and_any_other_is_inherited` | Its last save gave no `_FillValue`, and it demanded that the earlier one stay, against row 65. That save now gives one | `no_cell_keeps_a_fill_value_that_a_later_save_changes_or_omits` demands zeros, or in `flat` a refusal that leaves the file as it was |
 | `folder/flat_file_keeps_an_earlier_fill_value` | It also accepts a refusal that names the array, if a save with the earlier value then works | the same test |
+
+The tasks of `slurm/rig.py` now meet at a fresh place in each launch. No check has changed. See [unreliable-scripts](unreliable-scripts.md#a-meeting-that-did-not-wait).

@@ -32,6 +32,20 @@ If the healthy node's task takes `t`, the stuck task is raced after 8`t` + 0.6 s
 | `full_heap_aborts_a_thread_or_a_long_job` | [a bug](bugs/filling-the-reserve-aborted-a-job.md) |
 | `grown_catalog_breaks_server_memory` | [a bug](bugs/idle-buffer-took-a-server-past-its-memory.md) |
 
+## A meeting that did not wait
+
+`slurm/second_program_of_a_task_joins_the_first_ones_draft` hung once in the whole suite. Four copies side by side all hung within three runs, each with one rank in Open MPI's own `MPI_Init` of the second program, and the others gone.
+
+The tasks meet between their two programs, because Open MPI 4.1 under Slurm's PMIx hangs if one begins while another is still ending. They met at files in the store's folder,
+and the script launches twice there. So in the second launch the marks were there already, and nobody waited. Each launch now has a place of its own.
+
+| the first program | the marks | launches that hung |
+| --- | --- | ---: |
+| saves a stored file | are fresh | 0 of 25 |
+| saves a stored file | are stale | 4 of 10 |
+| has no Sheaf, and two ranks sleep for 0.15 s | are fresh | 0 of 25 |
+| has no Sheaf, and two ranks sleep for 0.15 s | are stale | 4 of 5 |
+
 ## Margins that are still thin
 
 | script | measured | limit |

@@ -2,6 +2,7 @@
 import os
 import shutil
 import sys
+import tempfile
 from pathlib import Path
 
 sys.dont_write_bytecode = True
@@ -50,7 +51,9 @@ class Mpi:
         settings = " ".join(f"{name}={value}" for name, value in env.items())
         commands = [f"env {settings} {self.steps} {steps}" for steps in programs]
         # Open MPI by itself hangs now and then if one task begins a program while another is still ending the last.
-        meet = "touch ended-$SLURM_PROCID; until [ $(ls ended-? | wc -l) = 4 ]; do sleep 0.1; done"
+        # Each launch has a meeting place of its own, since an earlier one's marks would let the tasks straight through.
+        place = tempfile.mkdtemp(dir=SCRATCH)
+        meet = f"touch {place}/$SLURM_PROCID; until [ $(ls {place} | wc -l) = 4 ]; do sleep 0.1; done"
         script = f"; {meet}; ".join([*commands[:-1], f"exec {commands[-1]}"])
         options = ["--quiet", "--kill-on-bad-exit", f"--mpi={self.plugin}", "-N2", "-n4", f"--chdir={where}"]
         return attempt("srun", *options, "sh", "-c", script)
