@@ -7,6 +7,7 @@
 use std::fmt;
 use std::marker::PhantomData;
 
+use crc_fast::{CrcAlgorithm, Digest};
 use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -109,6 +110,13 @@ pub fn at_most<'de, const LIMIT: usize, T: Deserialize<'de>, D: Deserializer<'de
 /// CRC-32C.
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
+}
+
+/// The [`checksum`] of some bytes and then `more`, from the checksum of those bytes.
+pub fn carry_on(checksum: u32, more: &[u8]) -> u32 {
+    let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc32Iscsi, u64::from(!checksum));
+    digest.update(more);
+    digest.finalize() as u32
 }
 
 /// Scrambles `value`, for choices that should look random and yet repeat.

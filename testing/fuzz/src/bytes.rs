@@ -17,7 +17,7 @@ use sheaf_core::message::{
 use sheaf_core::placement::Placement;
 use sheaf_core::{Cluster, catalog_log, records, timeouts};
 use sheaf_format::Stored;
-use sheaf_net::os::{Decrypt, FrameReader, Protection};
+use sheaf_net::os::{BulkCipher, BulkKey, Decrypt, FrameReader, Protection, UnsentBulk};
 use sheaf_net::{MAX_BULK, MAX_HEAD, Receiver};
 use sheaf_server::format::{Kind, Stamp, Trailer};
 
@@ -34,6 +34,10 @@ impl Decrypt for Plain {
         Ok(())
     }
 
+    fn opener(&self) -> BulkCipher {
+        BulkCipher::new(|_| Ok(BulkKey::default()))
+    }
+
     fn take(&mut self, into: &mut [u8]) -> usize {
         self.0.make_contiguous();
         self.0.read(into).unwrap_or(0)
@@ -44,21 +48,28 @@ impl Decrypt for Plain {
 pub fn frames(choices: &mut Choices) {
     let protection =
         [Protection::Bare, Protection::Checksummed, Protection::Encrypted][choices.below(3)];
-    let mut wire = Vec::new();
+    let (mut wire, mut sealer) = (Vec::new(), Plain::default().opener());
     for _ in 0..choices.below(4) {
         let (head, bulk) = (vec![1; choices.below(20_000)], vec![2; choices.below(3000)]);
         let words = [head.len() as u32, bulk.len() as u32, checksum(&bulk)];
         let words =
             words.map(|word| if choices.below(16) == 1 { choices.edge() as u32 } else { word });
-        let (sealed, clear) =
-            bulk.split_at(if protection == Protection::Encrypted { bulk.len() } else { 0 });
-        let text = [words.map(u32::to_le_bytes).as_flattened(), &head, sealed].concat();
+        let text = [words.map(u32::to_le_bytes).as_flattened(), &head].concat();
         for record in text.chunks(1 + choices.below(17_000)) {
             wire.extend(
                 [23, 3, 3].iter().chain(&(record.len() as u16).to_be_bytes()).chain(record),
             );
         }
-        wire.extend((!clear.is_empty()).then_some(0).iter().chain(clear));
+        wire.extend((!bulk.is_empty()).then_some(0));
+        if protection == Protection::Encrypted {
+            let (mut bulk, mut sealed) = (UnsentBulk::new(vec![bulk.into()], None), Vec::new());
+            while !bulk.is_done() {
+                bulk.seal_next(&mut sealer, &mut sealed).expect("the key is sound");
+            }
+            wire.extend(sealed.concat());
+        } else {
+            wire.extend(bulk);
+        }
     }
     wire.extend(choices.take(usize::MAX));
     let mut reader = FrameReader::new(&wire[..], Plain::default(), protection);

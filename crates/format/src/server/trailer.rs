@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crc_fast::{CrcAlgorithm, Digest};
+use sheaf_core::codec::carry_on;
 use sheaf_core::{Boot, ByteRange, ObjectId};
 
 use super::{Unreadable, record};
@@ -89,13 +89,6 @@ impl Checksums {
         let ends = up_to(start).zip(up_to(start + blocks.len() as u64));
         ends.is_some_and(|(before, after)| carry_on(before, blocks) == after)
     }
-}
-
-/// The checksum of some bytes and then `more`, from the checksum of those bytes.
-fn carry_on(checksum: u32, more: &[u8]) -> u32 {
-    let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc32Iscsi, u64::from(!checksum));
-    digest.update(more);
-    digest.finalize() as u32
 }
 
 /// What an object holds. It is in memory while the object is open, and then ends its file.

@@ -119,7 +119,7 @@ impl Authenticated {
         stream.tune()?;
         let (tls, protection) = (Tls::new(connection), Protection::Encrypted);
         let mut reader = FrameReader::new(stream.clone(), tls.clone(), protection);
-        let writer = FrameWriter { stream, tls, protection };
+        let writer = FrameWriter::new(stream, tls, protection);
         let mut allowance = MAX_HANDSHAKE;
         writer.flush().await?;
         while writer.tls.is_handshaking() {

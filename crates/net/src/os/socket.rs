@@ -160,23 +160,31 @@ impl Stream {
     }
 
     /// Writes all of `parts`, in one system call if the socket has room.
-    pub async fn write_all(&self, parts: &[Bytes]) -> io::Result<()> {
+    ///
+    /// If `more_follows` at once, TCP keeps the last bytes back until they fill a packet.
+    pub async fn write_all(&self, parts: &[Bytes], more_follows: bool) -> io::Result<()> {
+        let flags = libc::MSG_NOSIGNAL | if more_follows { libc::MSG_MORE } else { 0 };
         let parts = parts.iter().filter(|part| !part.is_empty());
         let mut slices: Vec<_> = parts.map(|part| IoSlice::new(part)).collect();
         let mut unsent = &mut slices[..];
         while !unsent.is_empty() {
             let next = &unsent[..unsent.len().min(MAX_SLICES)];
-            let sent = poll_fn(|context| self.poll_write(context, next)).await.map_err(explain)?;
+            let sent =
+                poll_fn(|context| self.poll_write(context, next, flags)).await.map_err(explain)?;
             self.count(&SENT, sent);
             IoSlice::advance_slices(&mut unsent, sent);
         }
         Ok(())
     }
 
-    fn poll_write(&self, context: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
-        let send = |socket: &AsyncFd<Socket>| {
-            socket.get_ref().send_vectored_with_flags(slices, libc::MSG_NOSIGNAL)
-        };
+    fn poll_write(
+        &self,
+        context: &mut Context,
+        slices: &[IoSlice],
+        flags: i32,
+    ) -> Poll<io::Result<usize>> {
+        let send =
+            |socket: &AsyncFd<Socket>| socket.get_ref().send_vectored_with_flags(slices, flags);
         loop {
             if let Ok(sent) = ready!(self.socket.poll_write_ready(context))?.try_io(send) {
                 return Poll::Ready(sent);

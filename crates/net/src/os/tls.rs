@@ -8,11 +8,15 @@ use parking_lot::Mutex;
 use rustls::{AlertDescription as Alert, Connection, Error};
 use sheaf_core::message::PROTOCOL_VERSION;
 
-use super::Decrypt;
 use super::frame::invalid;
+use super::{BulkCipher, BulkKey, Decrypt};
 
 /// More than TLS adds to a full record, and to each kilobyte of a long run of them.
 const OVERHEAD: usize = 32;
+
+/// The labels under which TLS exports the keys for the bulk that each end sends.
+const DIALLERS_LABEL: &[u8] = b"EXPERIMENTAL sheaf bulk of the dialler";
+const LISTENERS_LABEL: &[u8] = b"EXPERIMENTAL sheaf bulk of the listener";
 
 #[derive(Clone)]
 pub struct Tls(Arc<Mutex<Connection>>);
@@ -37,6 +41,23 @@ impl Tls {
     /// TLS's own pending records, such as the alert that follows a failure.
     pub fn own_records(&self) -> io::Result<Bytes> {
         drain(&mut self.0.lock(), 0)
+    }
+
+    /// The cipher for the bulk that this end sends. A second one would repeat its nonces.
+    pub fn sealer(&self) -> BulkCipher {
+        self.cipher(if self.is_dialler() { DIALLERS_LABEL } else { LISTENERS_LABEL })
+    }
+
+    fn is_dialler(&self) -> bool {
+        matches!(*self.0.lock(), Connection::Client(_))
+    }
+
+    fn cipher(&self, label: &'static [u8]) -> BulkCipher {
+        let connection = self.0.clone();
+        BulkCipher::new(move |number| {
+            let (key, context) = (BulkKey::default(), number.to_be_bytes());
+            connection.lock().export_keying_material(key, label, Some(&context)).map_err(invalid)
+        })
     }
 
     /// The records that carry `plain`, perhaps among some of TLS's own.
@@ -73,6 +94,10 @@ impl Decrypt for Tls {
     fn take(&mut self, into: &mut [u8]) -> usize {
         // Whatever the reason for having nothing, the next record or its absence will show it.
         self.0.lock().reader().read(into).unwrap_or(0)
+    }
+
+    fn opener(&self) -> BulkCipher {
+        self.cipher(if self.is_dialler() { LISTENERS_LABEL } else { DIALLERS_LABEL })
     }
 
     fn shrink(&mut self) {

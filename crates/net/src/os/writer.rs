@@ -6,60 +6,81 @@ use std::io;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use super::frame::{CLEAR_MARK, Preamble, Protection};
+use super::frame::{BULK_MARK, Preamble, Protection};
+use super::sealing::{BulkCipher, UnsentBulk};
 use super::socket::Stream;
 use super::tls::Tls;
 use crate::{Frame, Sender};
 
-/// The most bytes that are encrypted before they are written. Their copy is charged to no budget.
+/// About the most bytes that are encrypted before they are written. Their copy is charged to no budget.
 const BURST: usize = 64 << 10;
 /// What one record of TLS carries. Each has a block of its own, so small that a full heap's reserve serves it.
 const RECORD: usize = 16 << 10;
 
 /// A stretch of the bytes to send.
-enum Chunk {
+enum Part {
     Secret(Bytes),
     Clear(Bytes),
+    Sealed(UnsentBulk),
 }
 
 pub struct FrameWriter {
-    pub stream: Stream,
+    stream: Stream,
     pub tls: Tls,
     pub protection: Protection,
+    sealer: BulkCipher,
 }
 
 impl FrameWriter {
-    /// Sends TLS's own pending records.
-    pub async fn flush(&self) -> io::Result<()> {
-        self.stream.write_all(&[self.tls.own_records()?]).await
+    /// The only writer that `tls` may have.
+    pub fn new(stream: Stream, tls: Tls, protection: Protection) -> Self {
+        Self { sealer: tls.sealer(), stream, tls, protection }
     }
 
-    fn lay_out(&self, frames: Vec<Frame>) -> io::Result<VecDeque<Chunk>> {
+    /// Sends TLS's own pending records.
+    pub async fn flush(&self) -> io::Result<()> {
+        self.stream.write_all(&[self.tls.own_records()?], false).await
+    }
+
+    fn lay_out(&self, frames: Vec<Frame>) -> io::Result<VecDeque<Part>> {
         let mut parts = VecDeque::new();
         for frame in frames {
             let preamble = Preamble::describe(&frame, self.protection)?;
-            parts.extend([preamble.encode(), frame.head.into()].map(Chunk::Secret));
+            // No part may be empty, or the write before it would wait for bytes that never follow.
+            let secrets = [preamble.encode(), frame.head.into()];
+            parts.extend(secrets.into_iter().filter(|part| !part.is_empty()).map(Part::Secret));
+            if preamble.bulk_length == 0 {
+                continue;
+            }
+            parts.push_back(Part::Clear(Bytes::from_static(&[BULK_MARK])));
             if self.protection == Protection::Encrypted {
-                parts.extend(frame.bulk.into_iter().map(Chunk::Secret));
-            } else if preamble.bulk_length > 0 {
-                parts.push_back(Chunk::Clear(Bytes::from_static(&[CLEAR_MARK])));
-                parts.extend(frame.bulk.into_iter().map(Chunk::Clear));
+                parts.push_back(Part::Sealed(UnsentBulk::new(frame.bulk, frame.checksum)));
+            } else {
+                let bulk = frame.bulk.into_iter().filter(|part| !part.is_empty());
+                parts.extend(bulk.map(Part::Clear));
             }
         }
         Ok(parts)
     }
 
-    /// Takes the next parts, as they go on the wire. Neighbouring parts that are encrypted share records.
-    fn next_burst(&self, parts: &mut VecDeque<Chunk>) -> io::Result<Vec<Bytes>> {
+    /// Takes the next parts, as they go on the wire. Neighbouring parts that go through TLS share records.
+    fn next_burst(&mut self, parts: &mut VecDeque<Part>) -> io::Result<Vec<Bytes>> {
         let (mut burst, mut room) = (Vec::new(), BURST);
         while room > 0
             && let Some(part) = parts.front_mut()
         {
-            if let Chunk::Clear(bytes) = part {
-                burst.push(std::mem::take(bytes));
-                parts.pop_front();
-            } else {
-                burst.push(self.tls.encrypt(&take_plaintext(parts, &mut room))?);
+            match part {
+                Part::Secret(_) => burst.push(self.tls.encrypt(&take_plaintext(parts, &mut room))?),
+                Part::Clear(bytes) => {
+                    burst.push(std::mem::take(bytes));
+                    parts.pop_front();
+                }
+                Part::Sealed(bulk) => {
+                    room = room.saturating_sub(bulk.seal_next(&mut self.sealer, &mut burst)?);
+                    if bulk.is_done() {
+                        parts.pop_front();
+                    }
+                }
             }
         }
         Ok(burst)
@@ -67,11 +88,11 @@ impl FrameWriter {
 }
 
 /// Takes the bytes for one record from the front of `parts` for as long as there is `room`, which it uses up.
-fn take_plaintext(parts: &mut VecDeque<Chunk>, room: &mut usize) -> Vec<Bytes> {
+fn take_plaintext(parts: &mut VecDeque<Part>, room: &mut usize) -> Vec<Bytes> {
     let mut secrets = Vec::new();
     let kept = room.saturating_sub(RECORD);
     while *room > kept
-        && let Some(Chunk::Secret(bytes)) = parts.front_mut()
+        && let Some(Part::Secret(bytes)) = parts.front_mut()
     {
         let length = bytes.len().min(*room - kept);
         *room -= length;
@@ -88,7 +109,8 @@ impl Sender for FrameWriter {
     async fn send(&mut self, frames: Vec<Frame>) -> io::Result<()> {
         let mut parts = self.lay_out(frames)?;
         while !parts.is_empty() {
-            self.stream.write_all(&self.next_burst(&mut parts)?).await?;
+            let burst = self.next_burst(&mut parts)?;
+            self.stream.write_all(&burst, !parts.is_empty()).await?;
         }
         Ok(())
     }

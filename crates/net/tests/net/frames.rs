@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use sheaf_core::codec::checksum;
-use sheaf_net::os::{Decrypt, FrameReader, Protection, traffic};
+use sheaf_net::os::{BulkCipher, BulkKey, Decrypt, FrameReader, Protection, traffic};
 use sheaf_net::{Frame, MAX_BULK, MAX_HEAD, Receiver};
 
 use crate::relay::relay;
@@ -134,7 +134,7 @@ fn bulk_that_differs_from_its_senders_checksum_is_refused_with_and_without_encry
     }
 }
 
-fn preamble(head: usize, bulk: usize, checksum: u32) -> Vec<u8> {
+pub fn preamble(head: usize, bulk: usize, checksum: u32) -> Vec<u8> {
     [head as u32, bulk as u32, checksum].map(u32::to_le_bytes).concat()
 }
 
@@ -164,6 +164,10 @@ struct Plain(std::collections::VecDeque<u8>);
 impl Decrypt for Plain {
     fn open(&mut self, record: &[u8]) -> io::Result<()> {
         self.0.write_all(&record[5..])
+    }
+
+    fn opener(&self) -> BulkCipher {
+        BulkCipher::new(|_| Ok(BulkKey::default()))
     }
 
     fn take(&mut self, into: &mut [u8]) -> usize {

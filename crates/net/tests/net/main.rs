@@ -9,4 +9,5 @@ mod links;
 mod process;
 mod relay;
 mod rig;
+mod sealing;
 mod strangers;
