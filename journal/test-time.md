@@ -134,3 +134,17 @@ An idle machine of 32 cores ran 5ba9d2ef and 56f6b6bf in turn, three times each,
 | its restart | 0.194 (0.184–0.202) | 0.208 (0.201–0.215) |
 
 Every median is worse, and the restart on servers by 35%. The later commit also has checksums on all bulk data, so this does not say how much is due to the build.
+
+So one commit, 09a346f2, was then built both ways. The same idle machine ran each build three times in turn, with four saves and four restarts of 2 GB in each run.
+
+| | `codegen-units = 1` | the default, 16 |
+| --- | ---: | ---: |
+| a restart: the median of twelve, and their range | 0.79 (0.71–0.86) | 0.79 (0.69–1.02) |
+| its processor seconds a GB, in the three runs: ranks | 1.48, 1.42, 1.40 | 1.43, 1.40, 1.36 |
+| aggregators | 2.44, 2.39, 2.38 | 2.34, 2.34, 2.28 |
+| servers | 1.93, 1.88, 1.97 | 1.90, 1.90, 1.84 |
+| a save | 1.71 (1.33–1.99) | 1.65 (1.48–1.85) |
+
+**The parallel build costs nothing that can be seen, and stays.** The hot loops are ring's assembly, the C library's copies and explicit vector code, which no inlining changes.
+Nor did 09a346f2 show the slow restart, although it has the checksums: its 0.79 s lies within the range of 5ba9d2ef above. One thing is unexplained. The third restart
+of a run was the slowest in all six runs with 16 units, of this commit and the next, at 0.88 to 1.03 s. With one unit it took 0.78 to 0.90 s. That build always ran first.

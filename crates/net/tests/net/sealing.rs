@@ -93,12 +93,11 @@ fn bulk_is_sent_as_described() {
     }
 }
 
-/// Sends `plain` twice. `spoil` makes what goes in place of the second, from that and the first.
-fn second_frame(
-    rig: &Rig,
-    plain: &[u8],
-    spoil: impl FnOnce(&ByHand, &mut Vec<u8>, Vec<u8>),
-) -> io::Result<Vec<u8>> {
+/// Changes the sealed bulk of a second frame, and may use that of the first.
+type Spoil<'a> = &'a dyn Fn(&ByHand, &mut Vec<u8>, Vec<u8>);
+
+/// Sends `plain` twice, and gives what came of the second.
+fn second_frame(rig: &Rig, plain: &[u8], spoil: Spoil) -> io::Result<Vec<u8>> {
     let ((mut near, mut far), mut next) = (ByHand::dial(rig), 0);
     let [first, mut second] = [(); 2].map(|()| near.seal(DIALLER, &mut next, plain));
     near.send(plain.len(), &first);
@@ -113,8 +112,8 @@ fn second_frame(
 fn bulk_that_is_not_exactly_as_it_was_sent_is_refused() {
     // Two equal chunks, so that no checksum could notice any exchange. Each frame takes three numbers.
     let (rig, plain) = (Rig::new(""), noise(1, CHUNK).repeat(2));
-    assert_eq!(second_frame(&rig, &plain, |_, _, _| ()).unwrap(), plain);
-    let refusal = |spoil: &dyn Fn(&ByHand, &mut Vec<u8>, Vec<u8>)| {
+    assert_eq!(second_frame(&rig, &plain, &|_, _, _| ()).unwrap(), plain);
+    let refusal = |spoil: Spoil| {
         let error = second_frame(&rig, &plain, spoil).unwrap_err();
         assert!(error.to_string().contains("changed on the way"), "{error}");
     };
@@ -130,6 +129,6 @@ fn bulk_that_is_not_exactly_as_it_was_sent_is_refused() {
     refusal(&|near, wire, _| *wire = near.seal(DIALLER, &mut 6, &plain));
     refusal(&|near, wire, _| *wire = near.seal(LISTENER, &mut 3, &plain));
     refusal(&|_, wire, _| *wire = ByHand::dial(&rig).0.seal(DIALLER, &mut 3, &plain));
-    let cut = second_frame(&rig, &plain, |_, wire, _| wire.truncate(sum));
+    let cut = second_frame(&rig, &plain, &|_, wire, _| wire.truncate(sum));
     assert_eq!(cut.unwrap_err().kind(), ErrorKind::UnexpectedEof);
 }
