@@ -41,10 +41,13 @@ static int after_init(int class) {
         PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, at_finalize, &key, NULL);
         PMPI_Comm_set_attr(MPI_COMM_SELF, key, NULL);
         is_rank = true;
-        rank_process = getpid();
+        /* A rank's looks need the routes. A tool may look for a file within each call that reads those,
+         * and that must still count as an early look, or it would wait for itself. */
         read_routes();
+        rank_process = getpid();
         check_early_looks();
         enter_job();
+        check_early_reads();
     }
     return class;
 }

@@ -206,7 +206,10 @@ static int flags_for(const char *path, int flags) {
         descriptor = NEXT(function)(path, flags | flags_for(path, flags), mode);                   \
         bool only_reads = !(flags & (O_WRONLY | O_RDWR | O_CREAT | O_TRUNC));                      \
         if (descriptor < 0 && only_reads && has_stand_in(&path, __builtin_return_address(0)))      \
-            return NEXT(function)(path, flags & ~O_NOFOLLOW);                                      \
+            descriptor = NEXT(function)(path, flags & ~O_NOFOLLOW);                                \
+        bool may_read = !(flags & (O_WRONLY | O_TRUNC | O_PATH | O_DIRECTORY));                    \
+        if (descriptor >= 0 && may_read && !guard_plain_read(path, descriptor, __builtin_return_address(0))) \
+            return close(descriptor), errno = EBUSY, -1;                                           \
         return or_nothing(descriptor, path, flags);                                                \
     }
 

@@ -2,12 +2,16 @@
  * a dead job has deleted.
  *
  * Such a file is nearly always at its path, or its signpost is. So only a call that has found nothing
- * asks the store, and is then made again. The other such calls are in local_files.c and netcdf.c. */
+ * asks the store, and is then made again. The other such calls are in local_files.c and netcdf.c.
+ *
+ * Nor must a model that reads its restart without MPI-IO get what a dead job has half rewritten. */
 #include "shim.h"
 
 #include <errno.h>
 #include <fcntl.h>
+#include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -17,10 +21,13 @@ extern const char __etext[] __attribute__((visibility("hidden")));
 
 static _Thread_local bool is_asking;
 
+static bool is_own(const void *caller) {
+    return (const char *)caller >= __ehdr_start && (const char *)caller < __etext;
+}
+
 bool has_stand_in(const char **path, const void *caller) {
     static _Thread_local char found[4096];
-    bool is_own = (const char *)caller >= __ehdr_start && (const char *)caller < __etext;
-    if (errno != ENOENT || is_asking || is_own || !*path || sheaf_name(*path)) return false;
+    if (errno != ENOENT || is_asking || is_own(caller) || !*path || sheaf_name(*path)) return false;
     if (!getenv("SHEAF_FILES") && !getenv("SHEAF_PATHS")) return false;
     is_asking = true;
     found[0] = 0;
@@ -37,6 +44,66 @@ bool has_stand_in(const char **path, const void *caller) {
 void check_early_looks(void) {
     is_asking = true;
     if (core_check_early_looks() != 0) PMPI_Abort(MPI_COMM_WORLD, EXIT_FAILURE);
+    is_asking = false;
+}
+
+/* Whether Sheaf keeps anything beside the file that `descriptor` is of. This runs for each file that a program
+ * reads, in its allocator and its signal handlers too, so it allocates nothing. */
+static __attribute__((noinline)) bool has_sheaf_beside(int descriptor) {
+    static const char notes[] = "sheaf-incomplete/.", checkpoints[] = ".sheaf";
+    char link[32], path[4096 + sizeof notes];
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    ssize_t length = readlink(link, path, 4096);
+    if (length <= 0 || path[0] != '/') return false;
+    memcpy(path + length, checkpoints, sizeof checkpoints);
+    if (getenv("SHEAF_STORE") && NEXT(access)(path, F_OK) == 0) return true;
+    path[length] = 0;
+    char *name = strrchr(path, '/') + 1;
+    memmove(name + strlen(notes), name, strlen(name) + 1);
+    memcpy(name, notes, strlen(notes));
+    return getenv("SHEAF_PATHS") && NEXT(access)(path, F_OK) == 0;
+}
+
+/* Says why, if it is so. The job's own closes are there for it to read, also for a rank that has had no part
+ * in them, and so has yet to learn the job's name. */
+static bool is_mixed_by_another(const char *path) {
+    uint64_t job = known_job_name();
+    if (job) return may_be_mixed(path, job, true);
+    return may_be_mixed(path, 0, false) && may_call_mpi() && may_be_mixed(path, job_name(MPI_COMM_SELF), true);
+}
+
+/* If the open itself failed, a model could take the file for missing, and start from nothing. */
+static bool make_unreadable(const char *path, int descriptor) {
+    int only_named = NEXT(open)(path, O_PATH | O_CLOEXEC);
+    if (only_named < 0) return false;
+    int flags = fcntl(descriptor, F_GETFD) & FD_CLOEXEC ? O_CLOEXEC : 0;
+    bool is_done = dup3(only_named, descriptor, flags) >= 0;
+    close(only_named);
+    return is_done;
+}
+
+bool guard_plain_read(const char *path, int descriptor, const void *caller) {
+    if (is_asking || is_own(caller) || (!getenv("SHEAF_STORE") && !getenv("SHEAF_PATHS"))) return true;
+    if (strncmp(path, "/proc/", 6) == 0 || strncmp(path, "/sys/", 5) == 0) return true;
+    int error = errno;
+    bool may_stay_open = true;
+    is_asking = true;
+    /* Until MPI_Init this may be `cp`, which must get what is there. */
+    if (!rank_process && has_sheaf_beside(descriptor)) note_early_read(path);
+    if (rank_process == getpid() && has_sheaf_beside(descriptor) && is_mixed_by_another(path))
+        may_stay_open = make_unreadable(path, descriptor);
+    is_asking = false;
+    errno = error;
+    return may_stay_open;
+}
+
+void check_early_reads(void) {
+    is_asking = true;
+    for (char path[4096]; take_early_read(path);) {
+        if (!is_mixed_by_another(path)) continue;
+        fprintf(stderr, "sheaf: ending the job, since it has opened %s before MPI_Init\n", path);
+        PMPI_Abort(MPI_COMM_WORLD, EXIT_FAILURE);
+    }
     is_asking = false;
 }
 

@@ -76,6 +76,8 @@ static FILE *as_in_store(FILE *found, const char *path, bool only_reads) {
         bool only_reads = mode[0] == 'r' && !strchr(mode, '+');                                    \
         if (!found && only_reads && has_stand_in(&path, __builtin_return_address(0)))              \
             found = NEXT(function)(path, mode);                                                    \
+        if (found && mode[0] == 'r' && !guard_plain_read(path, fileno(found), __builtin_return_address(0))) \
+            return fclose(found), errno = EBUSY, NULL;                                             \
         return as_in_store(found, asked, only_reads);                                              \
     }
 
@@ -87,8 +89,7 @@ static bool is_in_python_package(void *place) {
     return dladdr(place, &found) && found.dli_fname && strstr(found.dli_fname, "/_netCDF4.");
 }
 
-/* Whether this thread may open a file through MPI. */
-static bool may_call_mpi(void) {
+bool may_call_mpi(void) {
     int has_ended, level, is_main;
     if (getpid() != rank_process || PMPI_Finalized(&has_ended) != MPI_SUCCESS || has_ended) return false;
     PMPI_Query_thread(&level);

@@ -113,6 +113,11 @@ int path_delete(const char *path, uint64_t job, bool *had_draft);
 int core_second_look(const char *path, uint64_t job, char found[4096]);
 int core_note_early_look(const char *path);
 int core_check_early_looks(void);
+/* Whether another job than this may have left two saves mixed at `path`. */
+bool may_be_mixed(const char *path, uint64_t job, bool says_why);
+void note_early_read(const char *path);
+/* False if there is no more. */
+bool take_early_read(char path[4096]);
 /* Whether `path` has only the text that says where a stored file is. */
 bool is_signpost(const char *path);
 /* Whether the job has a draft of the file. Its name is asked for only if some job has one. */

@@ -536,6 +536,13 @@ bool has_stand_in(const char **path, const void *caller);
 uint64_t known_job_name(void);
 /* Aborts the job if the program has missed a stored file before MPI_Init. */
 void check_early_looks(void);
+/* Follows an open of `path` without MPI-IO, which may read what the file has. If that may mix two saves, nothing
+ * can be read by `descriptor` any more. False if the open must fail for that. */
+bool guard_plain_read(const char *path, int descriptor, const void *caller);
+/* Aborts the job if the program has opened such a file before MPI_Init. */
+void check_early_reads(void);
+/* Whether this thread may open a file through MPI. */
+bool may_call_mpi(void);
 /* Opens a stored file for reading, in place of one of PnetCDF's POSIX calls. */
 int open_to_look(const char *path, MPI_File *handle);
 /* Whether the path leads to a stored file that is known to exist. */

@@ -1,4 +1,5 @@
-//! A program's looks for a path that matches `SHEAF_FILES` or `SHEAF_PATHS`, and is missing. `shim/looks.c` calls this.
+//! A program's looks for a path that matches `SHEAF_FILES` or `SHEAF_PATHS`, and is missing, and its opens
+//! without MPI-IO of one that may mix two saves. `shim/looks.c` calls this.
 
 #![allow(unsafe_code)]
 
@@ -11,7 +12,7 @@ use std::sync::LazyLock;
 use parking_lot::Mutex;
 use sheaf_core::FileName;
 use sheaf_export::c_function;
-use sheaf_paths::{Route, Routes};
+use sheaf_paths::{Place, Route, Routes};
 
 use crate::error::Class;
 use crate::ffi::guarded;
@@ -20,8 +21,17 @@ use crate::routing::copy_out;
 
 /// The paths that the process has missed before `MPI_Init`.
 static MISSED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
-/// A shell that has loaded the layer never calls `MPI_Init`, and may look for ever.
-const MOST_MISSED: usize = 1 << 16;
+/// Those that it has opened for reading by then, and beside which Sheaf keeps something.
+static READ: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+
+fn note(early: &Mutex<BTreeSet<PathBuf>>, path: &Path) {
+    /// A shell that has loaded the layer never calls `MPI_Init`, and may look for ever.
+    const MOST: usize = 1 << 16;
+    let mut early = early.lock();
+    if early.len() < MOST {
+        early.extend(std::path::absolute(path));
+    }
+}
 
 /// # Safety
 /// `path` must be a terminated string, which outlives the result.
@@ -35,8 +45,6 @@ fn matches(routes: &Routes, path: &Path) -> bool {
 }
 
 fn stand_in_for(path: &Path) -> Option<PathBuf> {
-    // The look may come from within the reading of the routes, which must not be waited for needlessly.
-    std::env::var_os("SHEAF_FILES")?;
     if !matches(&ROUTES, path) {
         return None;
     }
@@ -78,10 +86,7 @@ unsafe extern "C" fn core_note_early_look(path: *const c_char) -> c_int {
         // SAFETY: as above.
         let path = unsafe { as_path(path) };
         if matches(&EARLY_ROUTES, path) || sheaf_paths::why_missing(path, 0).is_some() {
-            let mut missed = MISSED.lock();
-            if missed.len() < MOST_MISSED {
-                missed.extend(std::path::absolute(path));
-            }
+            note(&MISSED, path);
         }
         Ok(())
     })
@@ -110,6 +115,35 @@ extern "C" fn core_check_early_looks() -> c_int {
             path.display()
         )))
     })
+}
+
+/// Why the `job` must not read the file at `path`, if another job may have left two saves mixed in it.
+fn why_mixed(path: &Path, job: u64) -> Option<String> {
+    let given = path.as_os_str().as_bytes();
+    if !matches!(ROUTES.route(given), Ok(Route::Ordinary)) {
+        return sheaf_file::check_flat_file(path, job).err().map(|refusal| refusal.message);
+    }
+    let refusal = sheaf_paths::check_no_other_copy(&Place::of(given)?, job).err()?;
+    Some(format!("cannot read {}: {}", path.display(), refusal.message.unwrap_or_default()))
+}
+
+#[c_function(on_panic = true)]
+unsafe extern "C" fn may_be_mixed(path: *const c_char, job: u64, says_why: bool) -> bool {
+    // SAFETY: the shim passes a terminated string.
+    let why = why_mixed(unsafe { as_path(path) }, job);
+    why.iter().filter(|_| says_why).for_each(|why| Class::FILE_IN_USE.because(why).print());
+    why.is_some()
+}
+
+#[c_function]
+unsafe extern "C" fn note_early_read(path: *const c_char) {
+    // SAFETY: as above.
+    note(&READ, unsafe { as_path(path) });
+}
+
+#[c_function(on_panic = false)]
+extern "C" fn take_early_read(path: &mut [u8; 4096]) -> bool {
+    READ.lock().pop_first().map(|read| copy_out(read.as_os_str().as_bytes(), path)).is_some()
 }
 
 #[c_function(on_panic = true)]

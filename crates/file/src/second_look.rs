@@ -1,6 +1,6 @@
-//! Asking the store, for a program that has not found a stored file at its path.
+//! Asking the store, for a program that has not found a stored file at its path, or reads it there.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use sheaf::Status;
 use sheaf::drafts::{FileName, Session};
@@ -8,6 +8,7 @@ use sheaf_core::folder::{Format, file_path, flat_image, object_path};
 use sheaf_core::records::File;
 use sheaf_fs::{Signpost, within_from};
 
+use crate::deleting::draft_of;
 use crate::incomplete::find_incomplete;
 use crate::looks::put_up_if_due;
 use crate::session::session;
@@ -59,4 +60,26 @@ fn stand_in_for_unfinished(name: &FileName) -> Option<PathBuf> {
 fn unless_known(name: &FileName, why: &sheaf::SheafError) -> PathBuf {
     tracing::warn!("cannot tell whether {name} exists, so the program is told that it does: {why}");
     Signpost::stand_in()
+}
+
+/// Fails if `path` leads to a flat file of the store, in which another than this `job` may have left two saves mixed.
+pub fn check_flat_file(path: &Path, job: u64) -> crate::Result<()> {
+    let find = || {
+        let session = session().ok().filter(|it| it.site().cluster.folder.is_some())?;
+        let (path, store) = (path.canonicalize().ok()?, session.site().path.canonicalize().ok()?);
+        let name = FileName::new(path.strip_prefix(store).ok()?.to_str()?).ok()?;
+        (!Signpost::stands_at(&path)).then_some((session, name))
+    };
+    let Some((session, name)) = find() else { return Ok(()) };
+    let newest = match session.wait(session.store().marked_newest(&name)) {
+        Ok(Some(newest)) => newest,
+        Err(why) if why.status == Status::Unavailable => return Err(why),
+        // If its checkpoints are damaged or closed, the file may be all that there is.
+        _ => return Ok(()),
+    };
+    let own = Some(draft_of(job, &name, false).id);
+    if [newest.awaited_job(), newest.deleter()].contains(&own) {
+        return Ok(());
+    }
+    newest.check_settled(&name)
 }

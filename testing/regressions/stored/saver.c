@@ -2,11 +2,15 @@
  *   whole:V      one open writes all the fields           field:V:F    one open writes field F
  *   ordered:V:F  the same, at the shared pointer          emptied:V:F  the same, in a file that it has emptied
  *   rank:V:R     rank R opens the file by itself, and writes its part of each field through a view with gaps
+ *   alone:V:F    rank 0 opens the file by itself, and writes all of field F
  *   delete       rank 0 deletes the file                  show         prints the first byte of each part
  *   crash        all ranks die                            fail:0:R     rank R exits with 1 after MPI_Finalize
  *   look         prints "cold" unless the file system has the file, and is otherwise `show`
  *   quit         all ranks finalize, and leave by _exit(0)
+ *   read, stream the last rank is `show` without MPI-IO, by a descriptor or by a stream
+ *   early        as the first step: each rank opens the file without MPI-IO, before MPI_Init
  * SAVER_PART is the size of a part. */
+#include <fcntl.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -40,6 +44,17 @@ static void show(void) {
     check(MPI_File_close(&file));
 }
 
+static void show_plainly(int is_stream) {
+    const char *colon = strchr(path, ':'), *name = colon ? colon + 1 : path;
+    FILE *stream = is_stream ? fopen(name, "r") : NULL;
+    int descriptor = is_stream ? (stream ? fileno(stream) : -1) : open(name, O_RDONLY);
+    if (descriptor < 0) return (void)printf("cold");
+    ssize_t got;
+    while ((got = stream ? (ssize_t)fread(bytes, 1, part, stream) : read(descriptor, bytes, part)) > 0) printf("%d", bytes[0]);
+    if (stream ? ferror(stream) : got < 0) printf("refused");
+    stream ? fclose(stream) : close(descriptor);
+}
+
 static void save_together(const char *word, int first, int end) {
     MPI_File file;
     check(MPI_File_open(MPI_COMM_WORLD, path, SAVING, MPI_INFO_NULL, &file));
@@ -69,8 +84,17 @@ static void save_alone(void) {
     MPI_Type_free(&own);
 }
 
+static void save_field_alone(MPI_Offset field) {
+    MPI_File file;
+    check(MPI_File_open(MPI_COMM_SELF, path, SAVING, MPI_INFO_NULL, &file));
+    for (int of = 0; of < ranks; of++)
+        check(MPI_File_write_at(file, (field * ranks + of) * part, bytes, part, MPI_BYTE, MPI_STATUS_IGNORE));
+    check(MPI_File_close(&file));
+}
+
 int main(int count, char **words) {
     int status = 0;
+    if (count > 2 && !strcmp(words[2], "early")) close(open(words[1], O_RDONLY));
     MPI_Init(&count, &words);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &ranks);
@@ -84,11 +108,14 @@ int main(int count, char **words) {
         memset(bytes, value, part);
         if (!strcmp(word, "show")) show();
         else if (!strcmp(word, "look")) access(path, F_OK) == 0 ? show() : (void)printf(rank ? "" : "cold");
+        else if (!strcmp(word, "read") || !strcmp(word, "stream")) rank == ranks - 1 ? show_plainly(*word == 's') : (void)0;
+        else if (!strcmp(word, "early")) continue;
         else if (!strcmp(word, "quit")) _exit(MPI_Finalize());
         else if (!strcmp(word, "crash")) raise(SIGKILL);
         else if (!strcmp(word, "fail")) status = rank == number;
         else if (!strcmp(word, "whole")) save_together(word, 0, FIELDS);
         else if (!strcmp(word, "rank")) rank == number ? save_alone() : (void)0;
+        else if (!strcmp(word, "alone")) rank == 0 ? save_field_alone(number) : (void)0;
         else if (!strcmp(word, "delete")) rank == 0 ? (void)MPI_File_delete(path, MPI_INFO_NULL) : (void)0;
         else save_together(word, number, number + 1);
         fflush(stdout);
