@@ -22,10 +22,52 @@ In each, what the program meant shows only in how the job ends. So all three now
 
 The price is that the first save in several opens stays provisional until the next has rewritten it, or the job ends well. Nothing tells its last close from the one before.
 
-An ordinary path has no record of who wrote it. So there a save that *begins* by adding bytes to another job's file is taken to continue that job's save.
-It stays provisional, and if its later closes add nothing, the next save's first close can pass for its end. A stored file knows its job, and has this gap only within one.
-So has a path whose first open is by all ranks, since they tell each other whether any has changed the file before.
-A note after every close by some ranks would narrow it as far for paths, but would leave a directory beside each file of a job that saves one file for each rank.
+## A file that grows
+
+A close that only adds bytes may end the save before it, or begin the next. The rule above takes it for the former. If that is wrong, every later save is out of step, and a mix passed for whole: `222233`.
+
+**No rule can be right in every case.** Take a job that creates a file, closes it after each of the fields 0, 1, 2, 0, 1, 2, and is killed.
+
+| the model | its saves | row 250 demands |
+| --- | --- | --- |
+| is steady | 0 1 2, and 0 1 2 | a restart from the second |
+| gains a field, and writes it first | 0 1, then 2 0 1, and the start of 2 0 1 | a refusal |
+
+Both can make the same calls with the same bytes at the same times, so any rule gives both one answer. All that is left to choose is which histories to accept.
+
+| option | verdict |
+| --- | --- |
+| accept each rewriting, as before | a wrong restart for any model that gains a field and writes it first, in any job |
+| accept none after an addition | never wrong. But a steady model's first job would need a person after any kill, even between saves |
+| **accept only the steady model's history: a file begun empty, whose next save repeats the same closes in order** | chosen. A digest of the closes shows it. What is left is exactly the pair above |
+
+After any other addition the file stays provisional until one close writes all of it, the job empties it, or the job ends well. The next job starts in step again.
+So a model that gains a field and writes it *last* now needs `sheaf accept` after a kill in that one job, where it restarted by itself.
+
+The version that is kept still follows the likeliest reading, and the refusal says that it too may be a mix. To keep a whole one under every reading would take a version for each close that has added bytes.
+Keeping only the version from before the growth would be safe, and would cost the far commoner model a whole job's progress.
+
+An ordinary path has no record of who wrote it. If only some ranks open it, and none has written it before, it may hold another job's save or the start of this one's. An addition then leaves it in doubt too.
+That refuses a steady model whose ranks write adjoining parts of a new file in turn, in its first job. A note after every close by some ranks would spare it, but would leave a directory beside each file of a job that saves one file for each rank.
+
+## A reader without MPI-IO
+
+A flat file and an ordinary path show each provisional close at their name. After a crash, a restart that read by serial netCDF or by Fortran's `read` got the mix.
+
+**No design can keep it from every reader.** Once a close has returned, its job may read the path by a program that Sheaf has no part in: a static one, or one started by `ssh`. That must see the close (rows 34, 47 and 50).
+Let all the machines lose power just before that read. The close is durable, and nothing of Sheaf's runs again. So the same program, started later by the same user, makes the same system calls on the same files, and gets the same bytes.
+
+| attempt | why it fails |
+| --- | --- |
+| leave the whole version at the name, and redirect the job's own opens to the provisional one | the job's helpers without the layer would silently read the *old* save while all is well, and so would a `cp` or a `rename` between closes |
+| make the name a link that dies with the job, as into `/proc` | other machines cannot follow it, and a missing file means a cold start |
+| have a watcher put the whole version back | a loss of power, or the batch system, ends it too |
+| take away the right to read | the job and its restart are one user |
+| **refuse in the reader, wherever the layer is loaded** | built. That covers a model's own restart, which is the read that does harm |
+
+The open succeeds and its descriptor is replaced by one that can only be named, so reads fail. Had the open failed, a model that looks for its restart by `fopen` would have started cold.
+Each file that a process with the layer opens for reading costs one `readlink` in `/proc`, and one `access` for each of `SHEAF_STORE` and `SHEAF_PATHS` that is set. Nothing is allocated unless Sheaf keeps something beside that file.
+`openat` and direct system calls are not seen.
 
 ## Knowing which bytes were written
 

@@ -20,8 +20,8 @@ Servers were reached only by the scripts below. Each script is in `testing/regre
 
 | what happens | why it was not fixed |
 | --- | --- |
-| A reader without MPI-IO gets a provisional mix at the path | the job's own plain reads must see its closes |
-| A save that begins by adding to its own job's file gets out of step | the same closes are also a save that ends by adding, followed by a whole one |
+| A reader without MPI-IO gets a provisional mix at the path | the job's own plain reads must see its closes. It is [now refused](provisional-closes.md#a-reader-without-mpi-io) wherever the layer is loaded |
+| A save that begins by adding to its own job's file gets out of step | the same closes are also a save that ends by adding, followed by a whole one. It is [now refused](provisional-closes.md#a-file-that-grows), but for one history |
 | A job's own `stat` finds a stored file that it has deleted | each look that succeeds would have to ask the store |
 | An HDF5 file that is opened for writing, and only read, becomes provisional | HDF5 rewrites its superblock, and only a comparison of bytes would show no change |
 | `_exit(0)` is no good end | no exit handler runs |

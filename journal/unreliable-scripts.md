@@ -46,6 +46,9 @@ and the script launches twice there. So in the second launch the marks were ther
 | has no Sheaf, and two ranks sleep for 0.15 s | are fresh | 0 of 25 |
 | has no Sheaf, and two ranks sleep for 0.15 s | are stale | 4 of 5 |
 
+With that fix, 214 of 215 runs held and none hung. The other one missed, for a fault that is Open MPI's alone: at a load above 100, about one second program in 100 calls a null pointer in `MPI_Init`,
+from `mca_btl_tcp`. The core has the same stack without Sheaf. That is not fixed.
+
 ## Margins that are still thin
 
 | script | measured | limit |

@@ -14,7 +14,7 @@ use std::sync::{Mutex, PoisonError};
 
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{decode, encode};
-use sheaf_core::provisional::{Phase, Save, Verdict, notice};
+use sheaf_core::provisional::{OUT_OF_STEP, Phase, Save, Verdict, notice};
 
 use crate::endings::{self, Undecided};
 use crate::entry::{Entry, Version};
@@ -238,13 +238,16 @@ pub fn check(place: &Place, job: u64, notes: &[Listed]) -> Result<()> {
             ),
             false => String::new(),
         };
+        let noted = read_note(place, listed.number).unwrap_or_default();
+        let is_out_of_step = noted.is_some_and(|noted| noted.save.may_be_out_of_step());
+        let caution = if is_out_of_step { OUT_OF_STEP } else { "" };
         let is_unchanged = whole.identity() == place.file().identity();
         let (whole, file) = (quoted(&whole), quoted(&place.file()));
         // The job may have died just before its rename, and `cp` would refuse two names of one file.
         let copy = if is_unchanged { String::new() } else { format!("cp {whole} {file} && ") };
         return Err(ErrorKind::Conflict.because(format!(
             "another job has rewritten only a part of it and has not ended well, so it may mix two saves. \
-             The last whole version is {whole}.{doubt} Once that job has ended: to keep the file as it is, \
+             The last whole version is {whole}.{doubt}{caution} Once that job has ended: to keep the file as it is, \
              remove that version. To go back to it, run: {copy}rm {whole}"
         )));
     }

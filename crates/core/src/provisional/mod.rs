@@ -6,6 +6,8 @@
 //! Invariants:
 //! - A file is whole only after a close that has emptied it, or has completed the rewriting of every byte of
 //!   the previous save. Where that cannot be shown, it is provisional.
+//! - Closes that add bytes may end one save or begin the next, so it cannot be shown after those. It can again
+//!   once one close has written everything, or if the file began empty and the next save repeats those very closes.
 //! - While it is provisional, one version from before is kept, and only its own job may open it.
 //! - The end of that job *settles* the file, if all its ranks finalize and exit with 0. So can the user.
 
@@ -105,6 +107,12 @@ pub struct Save {
     pub may_be_mixed: bool,
     /// How many closes in a row have been provisional.
     pub closes: u64,
+    /// Whether a close has added bytes to `previous`, since the file was last known to be whole.
+    pub has_grown: bool,
+    /// If it `began_empty`, a digest of the closes that have written `previous`, in their order.
+    pub order: u64,
+    /// The same of those that have written `rewritten`.
+    pub new_order: u64,
 }
 
 impl Save {
@@ -126,6 +134,11 @@ impl Save {
         matches!(self.phase, Phase::Adding | Phase::Rewriting)
     }
 
+    /// Whether its saves may have ended at other closes than they seem to, so that no version is known to be whole.
+    pub fn may_be_out_of_step(&self) -> bool {
+        self.has_grown && !self.began_empty
+    }
+
     /// Counts a close that has made these `edits`, and has left a file of this `size`.
     pub fn close(&mut self, edits: &Edits, size: u64) -> Verdict {
         let mut written = edits.written.clone();
@@ -137,13 +150,11 @@ impl Save {
         let mut rewritten = self.rewritten.clone();
         rewritten.merge(&written);
         let verdict = if rewritten.covers(&self.previous) {
-            let began_empty = self.previous.is_empty();
-            *self =
-                Self { phase: Phase::Whole, previous: rewritten, began_empty, ..Self::default() };
-            if began_empty { Verdict::Emptied } else { Verdict::Whole }
+            self.complete(&written, rewritten)
         } else if self.is_added_to_by(&written) {
             self.add(&written)
         } else {
+            self.new_order = written.after(self.new_order);
             self.rewrite(rewritten)
         };
         if edits.has_unknown_writes && self.phase != Phase::Rewriting {
@@ -152,6 +163,23 @@ impl Save {
         self.previous.shorten();
         self.rewritten.shorten();
         verdict
+    }
+
+    /// Follows a close with whose `written` bytes all of the previous save has been `rewritten`.
+    fn complete(&mut self, written: &Written, rewritten: Written) -> Verdict {
+        let began_empty = self.previous.is_empty();
+        let is_alone = written.covers(&self.previous) && written.covers(&self.rewritten);
+        let is_steady = self.began_empty && written.after(self.new_order) == self.order;
+        let is_whole = !self.has_grown || began_empty || is_alone || is_steady;
+        let next = Self { previous: rewritten, ..Self::default() };
+        if !is_whole {
+            // It is still the likeliest end of a save, so the next rewriting keeps this version.
+            *self = Self { phase: Phase::Adding, has_grown: true, closes: self.closes, ..next };
+            return self.count_provisional(false);
+        }
+        let order = if began_empty { written.after(0) } else { 0 };
+        *self = Self { phase: Phase::Whole, began_empty, order, ..next };
+        if began_empty { Verdict::Emptied } else { Verdict::Whole }
     }
 
     fn is_added_to_by(&self, written: &Written) -> bool {
@@ -163,6 +191,8 @@ impl Save {
         let follows_whole = self.phase == Phase::Whole;
         self.may_be_mixed |= !self.began_empty && written.may_overlap(&self.previous);
         self.previous.merge(written);
+        self.has_grown |= !written.is_empty();
+        self.order = written.after(self.order);
         self.phase = Phase::Adding;
         self.count_provisional(follows_whole)
     }
@@ -189,3 +219,7 @@ pub fn notice(file: impl std::fmt::Display) -> String {
          If each close stands by itself, as in a history file, list the file in SHEAF_UPDATES"
     )
 }
+
+/// What a refusal adds, if its file's saves [may be out of step](Save::may_be_out_of_step).
+pub const OUT_OF_STEP: &str = " That job made the file larger by a close of its own, so Sheaf cannot tell at which closes \
+     its saves ended. The file may be whole as it is, and the version that is kept may not be: check the one that you choose.";

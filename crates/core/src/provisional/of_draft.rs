@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Edits, Phase, Save, Verdict};
+use super::{Edits, OUT_OF_STEP, Phase, Save, Verdict};
 use crate::codec::at_most;
 use crate::draft::{DraftBase, MAX_MEMBERS};
 use crate::records::KeptCheckpoint;
@@ -74,7 +74,9 @@ impl KeptCheckpoint {
 
     /// Whether its close has overwritten only a part of an earlier save. Others may only lack a part.
     pub fn may_be_mixed(&self) -> bool {
-        self.save.as_ref().is_some_and(|save| save.phase == Phase::Rewriting || save.may_be_mixed)
+        self.save.as_ref().is_some_and(|save| {
+            save.phase == Phase::Rewriting || save.may_be_mixed || save.may_be_out_of_step()
+        })
     }
 
     /// Why no job but its own may open this provisional checkpoint of `file`.
@@ -93,9 +95,11 @@ impl KeptCheckpoint {
             }
             false => "",
         };
+        let is_out_of_step = self.save.as_ref().is_some_and(|save| save.may_be_out_of_step());
+        let caution = if is_out_of_step { OUT_OF_STEP } else { "" };
         Status::Conflict.because(format!(
             "cannot open {file}: another job has rewritten only a part of it and has not ended well, so \
-             checkpoint {} may mix two saves. Once that job has ended, choose. {go_back}{doubt}. \
+             checkpoint {} may mix two saves.{caution} Once that job has ended, choose. {go_back}{doubt}. \
              To keep the file as it is, run `sheaf accept {file}`",
             self.number
         ))

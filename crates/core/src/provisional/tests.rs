@@ -41,6 +41,24 @@ fn the_first_close_of_the_second_save_does_not_pass_for_its_last() {
 }
 
 #[test]
+fn a_save_that_begins_by_growing_the_file_does_not_put_later_ones_out_of_step() {
+    // The saves are 0 1, 2 1 0, 2 1 0 and 2.
+    let closes = [0, 1, 2, 1, 0, 2, 1, 0, 2].map(field);
+    let expected = [Emptied, Begins, GoesOn, Begins, GoesOn, GoesOn, Begins, GoesOn, GoesOn];
+    assert_eq!(verdicts(Save::default(), closes), expected);
+    // These are 0 1, 2 0 1 and 2, in a file that another job has begun.
+    let closes = [0, 1, 2, 0, 1, 2].map(field);
+    assert_eq!(verdicts(found(20), closes), [Begins, Whole, Begins, Begins, GoesOn, GoesOn]);
+}
+
+#[test]
+fn one_close_that_writes_everything_ends_the_doubt_that_growth_has_left() {
+    let closes = [field(2), field(0), writing([(0, 30)]), field(0), field(1), field(2)];
+    let expected = [Begins, Begins, Whole, Begins, GoesOn, Whole];
+    assert_eq!(verdicts(Save::of_size(Phase::Whole, 20), closes), expected);
+}
+
+#[test]
 fn a_header_that_every_close_rewrites_does_not_end_the_first_save() {
     let closes = [1, 2, 3, 1, 2, 3].map(|it| writing([(0, 5), (10 * it, 10 * it + 10)]));
     assert_eq!(verdicts(Save::default(), closes), [Emptied, Begins, GoesOn, Begins, GoesOn, Whole]);
@@ -82,12 +100,30 @@ fn a_save_with_unknown_writes_is_taken_to_have_no_gap() {
 #[test]
 fn more_pieces_than_can_be_listed_still_add_up_to_a_whole_save() {
     let rank = |rank: u64| writing((0..5000).map(|it| (3 * it + rank, 3 * it + rank + 1)));
-    let closes = [2, 0, 1, 0, 1, 2].map(rank);
+    let closes = [2, 0, 1, 2, 0, 1].map(rank);
     assert_eq!(verdicts(Save::default(), closes), [Emptied, Begins, GoesOn, Begins, GoesOn, Whole]);
     assert_eq!(verdicts(found(15_000), [0, 1, 1].map(rank)), [Begins, GoesOn, GoesOn]);
 }
 
 proptest! {
+    /// The first `few` saves of another job's file have two fields, and the rest have more. Each has any order.
+    #[test]
+    fn no_mix_passes_for_whole_however_a_job_grows_its_saves(
+        few in 0..3usize,
+        fields in 3..5u64,
+        orders in vec(Just(vec![0, 1, 2, 3]).prop_shuffle(), 1..6),
+    ) {
+        let mut save = found(20);
+        let mut saved_by = std::collections::BTreeMap::from([(0, usize::MAX), (1, usize::MAX)]);
+        for (step, order) in orders.into_iter().enumerate() {
+            for number in order.into_iter().filter(|it| *it < if step < few { 2 } else { fields }) {
+                saved_by.insert(number, step);
+                save.close(&field(number), 1 << 40);
+                prop_assert!(save.is_provisional() || saved_by.values().all(|it| *it == step));
+            }
+        }
+    }
+
     #[test]
     fn a_file_is_whole_only_once_each_byte_has_been_rewritten(
         closes in vec((0..4u64, 1..5u64, 1..4u64, 1..3000u64), 1..8),

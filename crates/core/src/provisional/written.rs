@@ -126,6 +126,11 @@ impl Written {
         self.ranges.iter().copied().map(Tally::of).fold(self.unlisted, Tally::plus)
     }
 
+    /// The digest of a series of sets that ends with this one, given that of those `before` it. An empty one is left out.
+    pub(super) fn after(&self, before: u64) -> u64 {
+        if self.is_empty() { before } else { scramble(before.wrapping_add(self.tally().sum)) }
+    }
+
     /// Collective. Gives rank zero the bytes of all the ranks.
     pub(super) fn of_all(&self, comm: Comm) -> Self {
         // An ordinary save ends here, however many ranks and pieces it has.

@@ -76,6 +76,12 @@ pub struct SaveSchema {
     may_be_mixed: bool,
     #[prost(uint64, tag = 6)]
     closes: u64,
+    #[prost(bool, tag = 7)]
+    has_grown: bool,
+    #[prost(fixed64, tag = 8)]
+    order: u64,
+    #[prost(fixed64, tag = 9)]
+    new_order: u64,
 }
 
 impl From<&Save> for SaveSchema {
@@ -87,6 +93,9 @@ impl From<&Save> for SaveSchema {
             began_empty: save.began_empty,
             may_be_mixed: save.may_be_mixed,
             closes: save.closes,
+            has_grown: save.has_grown,
+            order: save.order,
+            new_order: save.new_order,
         }
     }
 }
@@ -102,6 +111,9 @@ impl TryFrom<SaveSchema> for Save {
             began_empty: save.began_empty,
             may_be_mixed: save.may_be_mixed,
             closes: save.closes,
+            has_grown: save.has_grown,
+            order: save.order,
+            new_order: save.new_order,
         })
     }
 }

@@ -118,7 +118,11 @@ impl Golden {
             began_empty: true,
             may_be_mixed: true,
             closes: 2,
+            ..Save::default()
         };
+        let grown = Save { has_grown: true, order: 5, new_order: u64::MAX, ..save.clone() };
+        file.checkpoints[0].save = Some(Box::new(grown));
+        self.check("file-grown", file.clone());
         file.checkpoints[0].save = Some(Box::new(save.clone()));
         file.checkpoints[0].mark = Some(Box::new(Mark::Settled));
         let keeps = Some(Checkpoint(40));
