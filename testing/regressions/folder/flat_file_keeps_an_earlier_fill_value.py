@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Promise 65. A cell that no save has held has the array's _FillValue. A model changes that from -9 to -5 between two saves.
-A flat image holds the -9 as bytes, which the next save must not inherit as if a rank had saved them. It may be refused. CONTROL=1 uses `segments`."""
+A flat image holds the -9 as bytes, which the next save must not inherit as if a rank had saved them.
+It may be refused. CONTROL=1 uses `segments`."""
 import os
 import sys
 from pathlib import Path
