@@ -145,6 +145,7 @@ Older entries use words that the code has since dropped:
 | [mount](mount.md) | `sheaf mount` reads ahead in blocks, and each open file holds its checkpoint |
 | [local-cluster](local-cluster.md) | `sheaf up` has no supervisor, and keeps all that it knows in the cluster's folder |
 | [installing](installing.md) | The library is linked again for its SONAME, and the wheel has the command |
+| [commands](commands.md) | How ranks share a command, what holds a checkpoint in a folder, netCDF without its library, and the digest |
 
 ## Checking it
 

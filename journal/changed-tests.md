@@ -775,3 +775,9 @@ The tasks of `slurm/rig.py` now meet at a fresh place in each launch. No check h
 | `more_pieces_than_can_be_listed_still_add_up_to_a_whole_save` | Its second save had another order than its first, which is [now in doubt](provisional-closes.md#a-file-that-grows). Both now have one order | as strict about tallies. `a_save_that_begins_by_growing_the_file_does_not_put_later_ones_out_of_step` has the other order |
 | `stored/other_programs_read_a_provisional_mix` | It demanded the last whole save for a reader without the layer, which [contradicts rows 34, 47 and 50](provisional-closes.md#a-reader-without-mpi-io). It now demands a refusal for a reader with the layer, and that the job's own reads see its closes | **weaker** for a reader without the layer, which the README still lists |
 | `stored/save_that_grows_its_own_jobs_file_passes_for_whole` | It has three more cases and two more routes | stricter |
+
+## Commands
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `export_loses_a_checkpoint_that_it_has_just_begun_to_hold` | it delayed the export as that joined its own job, which it no longer has. It now delays it as it gives its draft a length, which is also after the hold and before any listing. No second reader | the same steps |

@@ -74,6 +74,15 @@ in_both_formats! {
         a_removed_file_starts_again_from_nothing,
         of_two_jobs_that_save_one_number_exactly_one_wins,
         a_job_name_serves_again_with_any_number_of_ranks;
+    comparing:
+        a_copy_keeps_its_number_and_arrays_and_is_pinned,
+        holes_are_neither_read_nor_copied_and_count_as_zeros,
+        a_diff_names_the_first_differing_cell_and_the_largest_difference,
+        a_digest_depends_only_on_the_cells,
+        ranks_share_an_export_an_import_and_a_verification;
+    netcdf:
+        every_format_goes_in_and_comes_out_as_ncdump_shows_it,
+        ranks_share_a_file_whose_cells_lie_at_odd_offsets;
     copies:
         an_export_is_the_checkpoint_that_was_asked_for,
         a_terabyte_of_holes_goes_in_and_out_as_holes,

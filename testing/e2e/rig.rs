@@ -147,6 +147,11 @@ impl Rig {
         command
     }
 
+    /// As [`Self::sheaf`], on so many `ranks` of two nodes.
+    pub fn launched(&self, ranks: u32, arguments: &str) -> Command {
+        self.sheaf(&format!("run -n {ranks} --nodes 2 -- {SHEAF} {arguments}"))
+    }
+
     pub fn json(&self, arguments: &str) -> Value {
         serde_json::from_str(&succeeds(self.sheaf(arguments).arg("--json"))).unwrap()
     }

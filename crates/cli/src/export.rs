@@ -1,50 +1,44 @@
 //! `sheaf export`: one checkpoint, as an ordinary file.
 //!
-//! Only the ranges that hold data are read or written, a batch at a time. The copy gets its name
-//! when it is complete and synced, and is known to have come from a single checkpoint.
+//! The first rank makes a draft, and every rank writes and syncs its share of that. Only the ranges that hold
+//! data are read or written. The draft gets its name when it is complete.
 
-use std::path::PathBuf;
-use std::sync::Arc;
-use std::{fmt, mem};
+use std::ffi::OsString;
+use std::fmt;
+use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use futures::future::OptionFuture;
-use parking_lot::Mutex;
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use sheaf::{Job, Piece};
-use sheaf_coordinator::OpenCheckpoint;
 use sheaf_core::arrays::Contents;
-use sheaf_core::records::KeptCheckpoint;
-use sheaf_core::retry::may_pass;
-use sheaf_core::{ByteRange, Checkpoint, FileName, SheafError, Status};
+use sheaf_core::extents::Extents;
+use sheaf_core::{ByteRange, Checkpoint, FileName};
 use sheaf_fs::CheckedFile;
-use sheaf_local::CommandClient;
 use sheaf_local::options::LocationOption;
-use sheaf_net::Budget;
+use sheaf_netcdf::{Export, MAGIC_BYTES, is_netcdf};
 
 use crate::export_target::refuse_stored_name;
 use crate::files::file_name;
+use crate::format::{Format, Without};
 use crate::output::Output;
 use crate::replacement::Replacement;
-use crate::show::{self, Size};
+use crate::shared::{Crew, CrewOption, Named, Part, Region, Source, scan};
+use crate::show::Size;
 use crate::{array_list, export_signals};
 
-/// How often to start again with the newest checkpoint, if later saves make it expire meanwhile.
-const TRIES: u32 = 4;
-const BATCH_BYTES: u64 = 128 << 20;
-const HELD_BYTES_IN_TRANSIT: usize = 32 << 20;
-const BATCH_PIECES: usize = 1 << 16;
-/// A file system cannot make a hole of less than this, so a smaller gap is read with its neighbours.
-const BLOCK: u64 = 4096;
-
-/// Copy a checkpoint to an ordinary file, which is sparse where the image is
+/// Write a checkpoint as a netCDF file, or as an ordinary one
 ///
-/// If it has named arrays, their list is written to OUT.sheaf.json. Keep the two files together.
+/// In the format netcdf, named arrays become the variables of a CDF-5 file.
+///
+/// In the format raw, the file has the checkpoint's bytes, and is sparse where that is. If it has named
+/// arrays, their list is written to OUT.sheaf.json. Keep the two files together.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
-  sheaf export ocean ocean.bin
-  sheaf export ocean ocean-40.bin --checkpoint 40")]
+  sheaf export ocean ocean.nc
+  sheaf export ocean ocean-40.bin --checkpoint 40
+  srun -N 16 sheaf export ocean ocean.nc")]
 pub struct Args {
     /// The file in the folder or the cluster
     #[arg(value_parser = file_name)]
@@ -54,268 +48,130 @@ pub struct Args {
     /// Which checkpoint [default: the newest]
     #[arg(long, value_name = "N")]
     checkpoint: Option<u64>,
+    /// What to write [default: netcdf if OUT ends in .nc, and otherwise raw]
+    #[arg(long)]
+    format: Option<Format>,
+    /// With netCDF, make this dimension the unlimited one
+    #[arg(long, value_name = "DIMENSION")]
+    unlimited: Option<String>,
+    #[command(flatten)]
+    without: Without,
     #[command(flatten)]
     location: LocationOption,
+    #[command(flatten)]
+    crew: CrewOption,
     #[command(flatten)]
     output: Output,
 }
 
-/// What an export or an import did.
+/// What an export, an import or a copy did.
 #[derive(Serialize)]
 pub struct Copied<'a> {
     pub file: &'a FileName,
     pub checkpoint: Checkpoint,
     pub size: u64,
     pub data_bytes: u64,
+    pub arrays: usize,
 }
 
 impl fmt::Display for Copied<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { file, checkpoint, size, data_bytes } = *self;
+        let Self { file, checkpoint, size, data_bytes, .. } = *self;
         let (size, data) = (Size(size), Size(data_bytes));
         write!(formatter, "checkpoint {checkpoint} of {file} ({size}, of which {data} is data)")
     }
 }
 
 impl Args {
-    pub fn run(mut self) -> Result<()> {
+    pub fn run(self) -> Result<()> {
         export_signals::watch()?;
         let client = self.location.connect()?;
-        self.file = client.stored_name(&self.file)?;
-        let wanted = self.checkpoint.filter(|number| *number != 0).map(Checkpoint);
-        let mut tries = 1;
-        loop {
-            match self.export(&client, wanted) {
-                Err(error) if wanted.is_none() && has_expired(&error) && tries < TRIES => {
-                    tries += 1
-                }
-                result => return result,
-            }
+        let named = Named::new(self.file.clone(), self.checkpoint);
+        let out = std::path::absolute(&self.out)?;
+        self.crew.run(client.site.location(), out.parent(), |crew| {
+            Source::with(crew, [(&client, &named)], |crew, [source]| {
+                let exported = self.export(crew, source, &client.site.path);
+                let copied =
+                    exported.with_context(|| format!("cannot export to {}", self.out.display()))?;
+                let text = format_args!("Exported {copied} to {}.", self.out.display());
+                crew.print(&self.output, &copied, text)
+            })
+        })
+    }
+
+    /// The plan of a netCDF file, unless the bytes are to stay as they are.
+    fn plan(&self, source: &Source) -> Result<Option<Export>> {
+        let is_nc = self.out.extension().is_some_and(|it| it.eq_ignore_ascii_case("nc"));
+        let wants_netcdf = self.format.map_or(is_nc, |format| format == Format::Netcdf);
+        if wants_netcdf && source.arrays != Contents::default() {
+            return Export::new(&source.arrays, self.unlimited.as_deref(), self.without.left_out())
+                .map(Some);
         }
-    }
-
-    fn export(&self, client: &CommandClient, wanted: Option<Checkpoint>) -> Result<()> {
-        let found = self.find(client, wanted)?;
-        let cannot_export = || format!("cannot export to {}", self.out.display());
-        let held = self.hold(client, wanted.map(|_| &found)).with_context(cannot_export)?;
-        let kept = held.as_ref().map_or(found, OpenCheckpoint::record);
-        let written = self.write(client, &kept, held.as_ref());
-        if let Some(held) = held {
-            client.runtime.block_on(held.close());
+        self.without.refuse(self.unlimited.as_ref().map(|_| "--unlimited"))?;
+        if wants_netcdf {
+            // A file that a model has written through MPI-IO is netCDF's already.
+            let mut start = vec![0; source.kept.size.min(MAGIC_BYTES as u64) as usize];
+            source.read(&Extents::from_iter([ByteRange::at(0, start.len() as u64)]), &mut start)?;
+            ensure!(
+                is_netcdf(&start),
+                "{source} has no named arrays, and its bytes are no netCDF file. To write them as \
+                 they are, add --format raw"
+            );
         }
-        let (image, arrays, data_bytes) = written.with_context(cannot_export)?;
-        array_list::publish(image, &arrays).with_context(cannot_export)?;
-        let copied =
-            Copied { file: &self.file, checkpoint: kept.number, size: kept.size, data_bytes };
-        self.output.print(&copied, format_args!("Exported {copied} to {}.", self.out.display()))
+        Ok(None)
     }
 
-    /// Writes the ordinary file. Gives it with its arrays, and how many bytes of data it has.
-    fn write(
-        &self,
-        client: &CommandClient,
-        kept: &KeptCheckpoint,
-        held: Option<&OpenCheckpoint>,
-    ) -> Result<(Replacement, Contents, u64)> {
-        refuse_stored_name(&self.out, &client.site.path)?;
-        let image = Replacement::of(&self.out)?;
-        let too_large = || format!("its file system cannot have a file of {}", Size(kept.size));
-        let out = CheckedFile::new(image.file())?;
-        out.set_length(kept.size).with_context(too_large)?;
-        let arrays = client.runtime.block_on(client.store.arrays(&self.file, kept))?;
-        let bytes = self.copy(client, kept, held, out)?;
-        Ok((image, arrays, bytes))
-    }
-
-    fn find(&self, client: &CommandClient, wanted: Option<Checkpoint>) -> Result<KeptCheckpoint> {
-        Ok(client.runtime.block_on(client.store.checkpoint(&self.file, wanted))?)
-    }
-
-    /// Holds the `wanted` checkpoint, or else the one that is the newest by now.
-    ///
-    /// Nothing holds a checkpoint in a folder but its open files, of which there may be too many.
-    fn hold(
-        &self,
-        client: &CommandClient,
-        wanted: Option<&KeptCheckpoint>,
-    ) -> Result<Option<OpenCheckpoint>> {
-        if client.site.cluster.folder.is_some() {
-            return Ok(None);
-        }
-        let open = client.store.open(&self.file, wanted.map(|it| (it.number, it.attempt)));
-        Ok(Some(client.runtime.block_on(open)?))
-    }
-
-    /// Fails unless the number of `kept` has stood for it until now. A number is used again if its file
-    /// is removed and written anew. An attempt never is.
-    async fn check_kept(
-        &self,
-        client: &CommandClient,
-        kept: &KeptCheckpoint,
-    ) -> Result<(), SheafError> {
-        if client.store.checkpoint(&self.file, Some(kept.number)).await?.attempt == kept.attempt {
-            return Ok(());
-        }
-        Err(Status::Conflict.because(format!("{} was replaced while it was read", self.file)))
-    }
-
-    /// What to report of an `error` in reading from a hold. That lapses if the command is suspended, and a
-    /// checkpoint that has expired meanwhile then seems to be damaged.
-    async fn explain(
-        &self,
-        client: &CommandClient,
-        kept: &KeptCheckpoint,
-        error: SheafError,
-    ) -> SheafError {
-        self.check_kept(client, kept).await.err().filter(|gone| !may_pass(gone)).unwrap_or(error)
-    }
-
-    /// As [`sheaf_coordinator::StoreClient::extents`], for a checkpoint that is `held`, and may have expired.
-    async fn held_extents(
-        &self,
-        client: &CommandClient,
-        held: &OpenCheckpoint,
-        mut visit: impl AsyncFnMut(ByteRange) -> Result<(), SheafError>,
-    ) -> Result<(), SheafError> {
-        let mut rest = ByteRange::new(0, held.size());
-        while !rest.is_empty() {
-            let (until, ranges) = match held.list(rest, BATCH_PIECES).await {
-                Ok(listed) => listed,
-                Err(error) => return Err(self.explain(client, &held.record(), error).await),
-            };
-            for range in ranges {
-                visit(range).await?;
-            }
-            rest.start = until;
-        }
-        Ok(())
-    }
-
-    /// Copies the checkpoint durably, and returns how many bytes of data it had.
-    fn copy(
-        &self,
-        client: &CommandClient,
-        kept: &KeptCheckpoint,
-        held: Option<&OpenCheckpoint>,
-        out: CheckedFile,
-    ) -> Result<u64> {
-        let job = client.join_alone(|options| options.only_looks = true)?;
-        let copier =
-            Copier { job, file: self.file.clone(), number: kept.number, out, buffer: Vec::new() };
-        let (copier, host) = (Arc::new(Mutex::new(copier)), client.runtime.host());
-        let copy = async |batch: Batch| {
-            let (reader, pieces) = (copier.clone(), batch.clone());
-            let read = host.blocking(move || reader.lock().read(&pieces)).await;
-            let is_kept = OptionFuture::from(held.map(|_| self.check_kept(client, kept))).await;
-            let is_job_lost = read.as_ref().is_err_and(|error| error.status == Status::PeerLost);
-            match held.zip(is_kept) {
-                // A job reads by number, which is quicker, but only the hold outlasts that number.
-                Some((held, is_kept))
-                    if is_job_lost || is_kept.as_ref().is_err_and(|gone| !may_pass(gone)) =>
-                {
-                    let buffer = mem::take(&mut copier.lock().buffer);
-                    match batch.read_from(held, buffer).await {
-                        Ok(filled) => copier.lock().buffer = filled,
-                        Err(error) => return Err(self.explain(client, kept, error).await),
-                    }
-                }
-                Some((_, is_kept)) => read.and(is_kept)?,
-                None => read?,
-            }
-            let writer = copier.clone();
-            host.blocking(move || writer.lock().write(&batch)).await
+    fn export<'a>(&self, crew: &mut Crew, source: &'a Source, store: &Path) -> Result<Copied<'a>> {
+        let plan = self.plan(source)?;
+        let whole = [ByteRange::new(0, source.kept.size)];
+        let (size, ranges) =
+            plan.as_ref().map_or((whole[0].end, &whole[..]), |it| (it.size, &it.sources));
+        let mut draft = crew.on_first("Exporting", || {
+            refuse_stored_name(&self.out, store)?;
+            let draft = Replacement::of(&self.out)?;
+            let out = CheckedFile::new(draft.file())?;
+            let too_large = || format!("its file system cannot have a file of {}", Size(size));
+            out.set_length(size).with_context(too_large)?;
+            plan.iter().try_for_each(|plan| out.write_at(0, &plan.header))?;
+            Ok((draft, out))
+        })?;
+        let path = crew
+            .lead("Exporting", || Ok(draft.as_ref().map(|it| OsString::from(it.0.draft_path()))))?;
+        let (draft, out) = match draft.take() {
+            Some((draft, out)) => (Some(draft), out),
+            None => (None, open_draft(path.unwrap_or_default().as_ref())?),
         };
-        let (mut batch, mut bytes, bar) = (Batch::default(), 0, show::bar("Exporting", kept.size));
-        let visit = async |mut range: ByteRange| {
-            bytes += range.len();
-            while let Some(full) = batch.fill_from(&mut range) {
-                copy(full).await?;
-                bar.set_position(range.start);
-            }
-            Ok(())
+
+        let regions = Vec::from_iter(
+            ranges.iter().map(|it| Region { length: it.len(), offsets: [it.start] }),
+        );
+        let write = |offset, bytes: &[u8]| out.write_at(offset, bytes);
+        let visit = |Part { region, range }, [bytes]: [&mut [u8]; 1]| {
+            Ok(match &plan {
+                Some(plan) => plan.place(region, range.start, bytes, write),
+                None => write(range.start, bytes),
+            }?)
         };
-        match held {
-            Some(held) => client.runtime.block_on(self.held_extents(client, held, visit)),
-            None => {
-                client.runtime.block_on(client.store.extents(&self.file, Some(kept.number), visit))
-            }
-        }?;
-        client.runtime.block_on(copy(batch))?;
-        copier.lock().out.sync()?;
-        if held.is_none() {
-            client.runtime.block_on(self.check_kept(client, kept))?;
-        }
-        Ok(bytes)
+        let mut data_bytes = [scan(crew, "Exporting", [source], &regions, visit)?.into()];
+        crew.work("Syncing", move |_| Ok(out.sync()?))?;
+        crew.add_up(&mut data_bytes)?;
+        let (listed, arrays) = match &plan {
+            Some(plan) => (Contents::default(), plan.sources.len()),
+            None => (source.arrays.clone(), source.arrays.iter().count()),
+        };
+        crew.on_first("Syncing", || {
+            draft.map_or(Ok(()), |draft| array_list::publish(draft, &listed))
+        })?;
+        let (checkpoint, data_bytes) = (source.kept.number, data_bytes[0] as u64);
+        Ok(Copied { file: &source.file, checkpoint, size, data_bytes, arrays })
     }
 }
 
-fn has_expired(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<SheafError>().is_some_and(|error| error.status == Status::Expired)
-}
-
-/// Pieces that are read in one call.
-#[derive(Default, Clone)]
-struct Batch {
-    pieces: Vec<Piece>,
-    bytes: u64,
-}
-
-impl Batch {
-    /// Fills `buffer`, which has its length, from a checkpoint that is `held`.
-    async fn read_from(
-        &self,
-        held: &OpenCheckpoint,
-        mut buffer: Vec<u8>,
-    ) -> Result<Vec<u8>, SheafError> {
-        let memory = Budget::new(HELD_BYTES_IN_TRANSIT);
-        let mut filled = 0;
-        for piece in &self.pieces {
-            let place = ByteRange::at(filled, piece.length);
-            held.read(piece.offset, &mut buffer[place.indices()], &memory).await?;
-            filled = place.end;
-        }
-        Ok(buffer)
-    }
-
-    /// Takes as much of `range` as there is room for. Returns the batch if that has filled it.
-    fn fill_from(&mut self, range: &mut ByteRange) -> Option<Self> {
-        if range.is_empty() {
-            return None;
-        }
-        let taken = ByteRange::at(range.start, range.len().min(BATCH_BYTES - self.bytes));
-        let is_near = |last: &mut Piece| taken.start < last.offset + last.length + BLOCK;
-        let last = self.pieces.pop_if(is_near).unwrap_or(Piece { offset: taken.start, length: 0 });
-        let grown = Piece { offset: last.offset, length: taken.end - last.offset };
-        self.pieces.push(grown);
-        self.bytes += grown.length - last.length;
-        range.start = taken.end;
-        (self.bytes >= BATCH_BYTES || self.pieces.len() == BATCH_PIECES).then(|| mem::take(self))
-    }
-}
-
-struct Copier {
-    job: Job,
-    file: FileName,
-    number: Checkpoint,
-    out: CheckedFile,
-    buffer: Vec<u8>,
-}
-
-impl Copier {
-    fn read(&mut self, batch: &Batch) -> Result<(), SheafError> {
-        self.buffer.resize(batch.bytes as usize, 0);
-        self.job.read_all(
-            self.file.as_str(),
-            Some(self.number),
-            &batch.pieces,
-            &mut self.buffer,
-        )?;
-        Ok(())
-    }
-
-    fn write(&self, batch: &Batch) -> Result<(), SheafError> {
-        let places = batch.pieces.iter().map(|piece| ByteRange::at(piece.offset, piece.length));
-        let written = self.out.write(&places.collect(), &self.buffer);
-        written.map_err(|error| Status::NoSpace.because(error.to_string()))
-    }
+/// Opens the draft that the first rank has made.
+fn open_draft(path: &Path) -> Result<CheckedFile> {
+    let opened = File::options().read(true).write(true).custom_flags(libc::O_NOFOLLOW).open(path);
+    let unseen = || {
+        format!("cannot open {}, which must be in a folder that all ranks share", path.display())
+    };
+    Ok(CheckedFile::new(&opened.with_context(unseen)?)?)
 }

@@ -1,45 +1,40 @@
-//! `sheaf import`: an ordinary file, as a checkpoint.
-//!
-//! A checkpoint is one call, so all the file's data must be in one buffer. That buffer is made of
-//! mappings, whose pages are let go of as the call proceeds. Holes are neither read nor stored.
+//! `sheaf import`: an ordinary file, as a checkpoint. Holes are neither read nor stored.
 
 use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use nix::unistd::{Whence, lseek};
-use sheaf::{CallArguments, Piece};
+use sheaf::{CallArguments, Order};
+use sheaf_core::arrays::Contents;
+use sheaf_core::extents::Extents;
 use sheaf_core::folder::Stamp;
-use sheaf_core::{Checkpoint, FileName};
+use sheaf_core::{ByteRange, Checkpoint, FileName};
 use sheaf_fs::{Signpost, stamp_of};
 use sheaf_local::options::LocationOption;
+use sheaf_netcdf::{Import, MAGIC_BYTES, is_netcdf};
 
-use crate::array_list;
 use crate::export::Copied;
+use crate::format::{Format, Without};
 use crate::output::Output;
-use crate::show;
-use crate::sys::{self, Mapping};
+use crate::shared::{CrewOption, Feed, PieceList};
+use crate::{array_list, show};
 
-/// Half of the mappings that Linux allows a process by default.
-const MAX_MAPPINGS: usize = 1 << 15;
-const RELEASE_EVERY: Duration = Duration::from_millis(20);
-
-/// Save an ordinary file as a checkpoint
+/// Save a netCDF file, or an ordinary one, as a checkpoint
 ///
-/// The checkpoint has exactly that file's bytes: its holes read as zeros and take no space, and
-/// nothing is inherited.
+/// In the format netcdf, the file's variables become named arrays. It may be in any classic format, or
+/// in netCDF-4 if the netCDF library is installed.
 ///
-/// If there is an IN.sheaf.json, the checkpoint has the named arrays that it lists.
-///
-/// In a folder, importing DIR/FILE as FILE adopts it: flat saves may replace it from then on.
+/// In the format raw, the checkpoint has exactly that file's bytes: its holes read as zeros and take no
+/// space, and nothing is inherited. If there is an IN.sheaf.json, the checkpoint has the named arrays
+/// that it lists. In a folder, importing DIR/FILE as FILE adopts it: flat saves may replace it from then on.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
+  sheaf import restart.nc ocean --format netcdf --order fortran
   sheaf import ocean.bin ocean
   sheaf import ocean-40.bin ocean --checkpoint 40")]
 pub struct Args {
@@ -51,10 +46,29 @@ pub struct Args {
     /// The number to give it [default: one more than the newest]
     #[arg(long, value_name = "N")]
     checkpoint: Option<u64>,
+    /// How to take the file [default: raw, which is what a model that uses MPI-IO reads]
+    #[arg(long)]
+    format: Option<Format>,
+    /// With netCDF, the language whose axes the arrays get [default: as they were exported, or else c]
+    #[arg(long, ignore_case = true)]
+    order: Option<Language>,
+    #[command(flatten)]
+    without: Without,
     #[command(flatten)]
     location: LocationOption,
     #[command(flatten)]
+    crew: CrewOption,
+    #[command(flatten)]
     output: Output,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Language {
+    /// As ncdump shows them, which is also how Python has them
+    C,
+    /// Reversed, as netCDF-Fortran gives them
+    #[value(alias = "f")]
+    Fortran,
 }
 
 impl Args {
@@ -64,36 +78,56 @@ impl Args {
         let name = FileName::new(self.file.to_str().context("a file's name must be UTF-8")?)?;
         // This comes before the file is opened, so that any change from then on shows.
         let stamps = [stamp_of(input), input.canonicalize().and_then(|real| stamp_of(&real))];
-        sys::fail_on_lost_pages();
-        let image =
-            Image::open(input).with_context(|| format!("cannot read {}", input.display()))?;
-        let arrays = array_list::arrays_of(input, image.size)?;
-        // A flat save may have replaced both meanwhile, and the list would be that of other bytes.
-        let is_same = stamp_among(stamps.iter().flatten().copied(), input).is_some();
-        ensure!(is_same, "{} has changed while it was read", input.display());
+        let opened = self.open().and_then(|opened| {
+            // A flat save may have replaced both meanwhile, and the list would be that of other bytes.
+            let is_same = stamp_among(stamps.iter().flatten().copied(), input).is_some();
+            ensure!(is_same, "{} has changed while it was read", input.display());
+            Ok(opened)
+        });
         let client = self.location.connect()?;
         let name = client.stored_name(&name)?;
-        let checkpoint = Checkpoint(match self.checkpoint {
-            Some(number) => number,
-            None => client.file(&name)?.highest_number().0.saturating_add(1),
-        });
-        // Only the very file that is imported may be replaced, since then none of its bytes are lost.
+        // Only the very file that is imported may be replaced, and only if none of its bytes are lost.
         let target = client.site.path.join(name.as_str());
-        let adopts = stamp_among(stamps.into_iter().flatten(), &target);
-        let mut job = client.join_alone(|options| options.adopts = adopts)?;
-        let spinner = show::spinner("Importing");
-        let (file, number) = (name.as_str(), checkpoint);
-        let arguments = match &arrays {
-            Some(arrays) => CallArguments::ReplaceArrays { file, number, arrays },
-            None => CallArguments::Save { file, number, size: image.size, inherit: false },
-        };
-        let check = image.check_of_version(input);
-        let report = image.lend(|data| job.save_checked(arguments, &image.pieces, data, check));
-        job.leave()?;
-        drop(spinner);
-        let copied =
-            Copied { file: &name, checkpoint, size: image.size, data_bytes: report?.bytes };
-        self.output.print(&copied, format_args!("Imported {} as {copied}.", input.display()))
+        let adopts =
+            stamp_among(stamps.into_iter().flatten(), &target).filter(|_| !self.converts());
+        let location = client.site.location().with_options(|options| options.adopts = adopts);
+        self.crew.run(location, None, |crew| {
+            let opened = opened?;
+            let (number, version) = crew.lead("Importing", || {
+                let next = || client.file(&name).map(|it| it.highest_number().0.saturating_add(1));
+                Ok((Checkpoint(self.checkpoint.map_or_else(next, Ok)?), opened.version))
+            })?;
+            ensure!(
+                version == opened.version,
+                "{} is not the file that rank 0 has",
+                input.display()
+            );
+            let (file, size) = (name.as_str(), opened.size());
+            let arguments = match &opened.arrays {
+                Some(arrays) => CallArguments::ReplaceArrays { file, number, arrays },
+                None => CallArguments::Save { file, number, size, inherit: false },
+            };
+            let share = crew.share(size);
+            let pieces = crew.work("Importing", |_| opened.find_data(share))?;
+            let read = |wanted: &Extents, into: &mut [u8]| opened.read(input, wanted, into);
+            let data_bytes = Feed::save(crew, "Importing", arguments, pieces, read)?.bytes;
+            if crew.is_first() && self.format.is_none() && opened.is_netcdf() {
+                show::remark(
+                    "that netCDF file was imported as bytes. For named arrays, add --format netcdf",
+                );
+            }
+            let arrays = opened.arrays.iter().flat_map(Contents::iter).count();
+            let copied = Copied { file: &name, checkpoint: number, size, data_bytes, arrays };
+            crew.print(
+                &self.output,
+                &copied,
+                format_args!("Imported {} as {copied}.", input.display()),
+            )
+        })
+    }
+
+    fn converts(&self) -> bool {
+        self.format == Some(Format::Netcdf)
     }
 
     /// The arguments are never taken the other way round: a mistyped input would look just the same.
@@ -105,6 +139,24 @@ impl Args {
         );
         Ok(())
     }
+
+    fn open(&self) -> Result<Input> {
+        let path = &*self.input;
+        let cannot_read = || format!("cannot read {}", path.display());
+        let mut input = Input::open(path).with_context(cannot_read)?;
+        if !self.converts() {
+            self.without.refuse(self.order.map(|_| "--order"))?;
+            input.arrays = array_list::arrays_of(path, input.size())?;
+            return Ok(input);
+        }
+        let order = self.order.map(|language| match language {
+            Language::C => Order::C,
+            Language::Fortran => Order::Fortran,
+        });
+        let netcdf = Import::open(input.file.try_clone()?, path, order, self.without.left_out());
+        let netcdf = netcdf.with_context(|| format!("cannot import {}", path.display()))?;
+        Ok(Input { arrays: Some(netcdf.contents.clone()), netcdf: Some(netcdf), ..input })
+    }
 }
 
 /// The one of the `stamps` that is of `target`, which may be a symbolic link.
@@ -113,88 +165,77 @@ fn stamp_among(mut stamps: impl Iterator<Item = Stamp>, target: &Path) -> Option
     stamps.find(|stamp| stamp.is_same_version(target))
 }
 
-/// The data of a file, back to back.
-struct Image {
-    file: Arc<File>,
-    modified: SystemTime,
-    size: u64,
-    pieces: Vec<Piece>,
-    data: Mapping,
+/// The file that is imported.
+struct Input {
+    file: File,
+    /// Its length, and when it was last written to.
+    version: (u64, SystemTime),
+    arrays: Option<Contents>,
+    netcdf: Option<Import>,
 }
 
-impl Image {
+impl Input {
     fn open(path: &Path) -> Result<Self> {
         ensure!(path.metadata()?.is_file(), "it is not an ordinary file");
         ensure!(!Signpost::is_any_at(path), "it only says where a stored file is, and has no data");
         let file = File::open(path)?;
-        let (size, modified) = version_of(&file)?;
-        let pieces = find_data(&file, size)?;
-        let data = if pieces.len() <= MAX_MAPPINGS {
-            Mapping::join(&file, &pieces)?
-        } else {
-            let (packed, length) = pack(&file, &pieces).context("cannot make a temporary copy")?;
-            Mapping::join(&packed, &[Piece { offset: 0, length }])?
-        };
-        Ok(Self { file: file.into(), modified, size, pieces, data })
+        Ok(Self { version: version_of(&file)?, file, arrays: None, netcdf: None })
     }
 
-    /// A function that fails once the file, whose name is `path`, has been written to.
-    fn check_of_version(&self, path: &Path) -> impl Fn() -> Result<(), String> + use<> {
-        let (file, first) = (self.file.clone(), (self.size, self.modified));
-        let path = path.display().to_string();
-        move || match version_of(&file) {
-            Ok(version) if version == first => Ok(()),
-            Ok(_) => Err(format!("{path} has changed while it was read")),
-            Err(why) => Err(format!("cannot read {path}: {why}")),
+    /// That of the checkpoint.
+    fn size(&self) -> u64 {
+        self.netcdf.as_ref().map_or(self.version.0, |netcdf| netcdf.contents.file_size())
+    }
+
+    fn is_netcdf(&self) -> bool {
+        let mut start = [0; MAGIC_BYTES];
+        self.file.read_exact_at(&mut start, 0).is_ok() && is_netcdf(&start)
+    }
+
+    /// The parts of the checkpoint's `range` that are not holes.
+    fn find_data(&self, mut range: ByteRange) -> Result<PieceList> {
+        let mut pieces = PieceList::default();
+        if self.netcdf.is_some() {
+            pieces.push(range);
+            return Ok(pieces);
         }
+        while !range.is_empty() {
+            let data = match lseek(&self.file, range.start.cast_signed(), Whence::SeekData) {
+                Err(nix::Error::ENXIO) => break,
+                found => found?,
+            };
+            let hole = lseek(&self.file, data, Whence::SeekHole)?.cast_unsigned().min(range.end);
+            pieces.push(ByteRange::new(data.cast_unsigned().min(hole), hole));
+            range.start = hole;
+        }
+        // A file that has been emptied would pass for one hole.
+        self.check_version()?;
+        Ok(pieces)
     }
 
-    /// Calls `borrow` with the data, and meanwhile keeps giving back the pages that have been
-    /// touched.
-    fn lend<T>(&self, borrow: impl FnOnce(&[u8]) -> T) -> T {
-        thread::scope(|scope| {
-            let (_lent, returned) = mpsc::channel::<()>();
-            scope.spawn(move || {
-                while returned.recv_timeout(RELEASE_EVERY) == Err(RecvTimeoutError::Timeout) {
-                    self.data.release_pages();
-                }
-            });
-            borrow(self.data.bytes())
-        })
+    /// Fills `into` with the `wanted` extents of the checkpoint, as the file at `path` had them when it was opened.
+    fn read(&self, path: &Path, wanted: &Extents, into: &mut [u8]) -> Result<()> {
+        let mut filled = 0;
+        let read = wanted.iter().try_for_each(|range| {
+            let place = &mut into[ByteRange::at(filled, range.len()).indices()];
+            filled += range.len();
+            match &self.netcdf {
+                Some(netcdf) => netcdf.read(range.start, place),
+                None => Ok(self.file.read_exact_at(place, range.start)?),
+            }
+        });
+        self.check_version().and(read).with_context(|| format!("cannot import {}", path.display()))
+    }
+
+    fn check_version(&self) -> Result<()> {
+        let now = version_of(&self.file)?;
+        ensure!(now.0 >= self.version.0, "the input has shrunk while it was read");
+        ensure!(now == self.version, "the input has changed while it was read");
+        Ok(())
     }
 }
 
-/// The length of a file, and when it was last written to.
 fn version_of(file: &File) -> io::Result<(u64, SystemTime)> {
     let found = file.metadata()?;
     Ok((found.len(), found.modified()?))
-}
-
-/// The parts of a file that are not holes, each widened to whole pages.
-fn find_data(file: &File, size: u64) -> io::Result<Vec<Piece>> {
-    let (page, mut pieces, mut end) = (sys::page_size(), Vec::new(), 0);
-    while end < size {
-        let data = match lseek(file, end.cast_signed(), Whence::SeekData) {
-            Err(nix::Error::ENXIO) => break,
-            found => found?,
-        };
-        let hole = lseek(file, data, Whence::SeekHole)?.cast_unsigned();
-        let offset = size.min(data.cast_unsigned() / page * page);
-        end = size.min(hole.next_multiple_of(page));
-        pieces.push(Piece { offset, length: end - offset });
-    }
-    Ok(pieces)
-}
-
-/// Copies pieces that are too many to map, one after the other, into a file without a name.
-fn pack(mut file: &File, pieces: &[Piece]) -> io::Result<(File, u64)> {
-    let mut packed = tempfile::tempfile()?;
-    for piece in pieces {
-        file.seek(SeekFrom::Start(piece.offset))?;
-        if io::copy(&mut file.take(piece.length), &mut packed)? < piece.length {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-    }
-    let length = packed.stream_position()?;
-    Ok((packed, length))
 }

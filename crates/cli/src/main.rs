@@ -5,12 +5,18 @@
 
 mod accept;
 mod array_list;
+mod cells;
+mod copy;
 mod demo;
+mod diff;
+mod digest;
 mod export;
 mod export_signals;
 mod export_target;
 mod export_turn;
 mod files;
+mod format;
+mod help;
 mod import;
 mod init;
 mod logging;
@@ -24,6 +30,7 @@ mod recover;
 mod replacement;
 mod role;
 mod run;
+mod shared;
 mod show;
 mod status;
 mod sys;
@@ -31,11 +38,10 @@ mod top;
 mod up;
 mod verify;
 
-use std::io;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use sheaf_core::expiry::Pin;
 use sheaf_local::Role;
 
@@ -92,6 +98,9 @@ enum Command {
     Keep(recover::Keep),
     Export(export::Args),
     Import(import::Args),
+    Copy(copy::Args),
+    Diff(diff::Args),
+    Digest(digest::Args),
     Mount(mount::Args),
     Bench(Box<sheaf_bench::Args>),
     Chaos(sheaf_chaos::Args),
@@ -128,6 +137,9 @@ impl Command {
             Self::Keep(args) => args.run(),
             Self::Export(args) => args.run(),
             Self::Import(args) => args.run(),
+            Self::Copy(args) => args.run(),
+            Self::Diff(args) => args.run(),
+            Self::Digest(args) => args.run(),
             Self::Mount(args) => args.run(),
             Self::Bench(args) => sheaf_bench::run(*args),
             Self::Chaos(args) => sheaf_chaos::run(args),
@@ -141,10 +153,12 @@ impl Command {
 
 fn main() -> ExitCode {
     sheaf_net::os::raise_descriptor_limit();
-    let Err(error) = Sheaf::parse().command.run() else { return ExitCode::SUCCESS };
-    // Whoever closed the pipe has seen enough.
-    if error.downcast_ref().map(io::Error::kind) != Some(io::ErrorKind::BrokenPipe) {
-        show::remark(format_args!("{error:#}"));
-    }
-    ExitCode::from(error.downcast_ref::<run::Failed>().map_or(1, |failed| failed.status))
+    let matches = help::grouped(Sheaf::command()).get_matches();
+    let sheaf = Sheaf::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    let Err(error) = sheaf.command.run() else { return ExitCode::SUCCESS };
+    show::failure(&error);
+    let of_ranks = error.downcast_ref::<run::Failed>().map(|failed| failed.status);
+    ExitCode::from(
+        of_ranks.or(error.downcast_ref().map(|shared::Reported(status)| *status)).unwrap_or(1),
+    )
 }

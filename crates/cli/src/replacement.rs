@@ -93,6 +93,11 @@ impl Replacement {
         self.draft.as_file()
     }
 
+    /// The name that it has until it is published.
+    pub fn draft_path(&self) -> &Path {
+        self.draft.path()
+    }
+
     /// The name that it will have.
     pub fn path(&self) -> &Path {
         &self.path

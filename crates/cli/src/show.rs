@@ -20,6 +20,15 @@ pub fn remark(text: impl Display) {
     writeln!(io::stderr(), "sheaf: {text}").ok();
 }
 
+/// Says why the command has failed, unless that has been said.
+pub fn failure(error: &anyhow::Error) {
+    // Whoever closed the pipe has seen enough.
+    let is_unheard = error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe);
+    if !is_unheard && !error.is::<crate::shared::Reported>() {
+        remark(format_args!("{error:#}"));
+    }
+}
+
 /// Columns with a heading and no borders, which `awk` reads as easily as a person.
 pub fn table<const N: usize>(
     heading: [&str; N],

@@ -1,13 +1,6 @@
-//! Memory that the standard library does not manage: the allocator's settings, and mappings.
+//! What the standard library does not manage: the allocator's settings, and signals.
 
 #![allow(unsafe_code)]
-
-use std::fs::File;
-use std::io;
-use std::os::fd::AsRawFd;
-
-use memmap2::{Mmap, MmapOptions, UncheckedAdvice};
-use sheaf_core::Piece;
 
 /// Makes resident size follow what is in use. Left alone, glibc gives each thread an arena, and
 /// after one large allocation keeps up to 64 MB free in each.
@@ -23,63 +16,6 @@ pub fn return_freed_memory(arenas: i32) {
     ] {
         // SAFETY: The call takes no pointer, and no other thread has been started.
         unsafe { libc::mallopt(setting, value) };
-    }
-}
-
-pub fn page_size() -> u64 {
-    // SAFETY: The call takes no pointer.
-    unsafe { libc::sysconf(libc::_SC_PAGESIZE) as u64 }
-}
-
-/// From now on a mapped file that shrinks, or whose disk fails, ends the command with an error.
-pub fn fail_on_lost_pages() {
-    extern "C" fn fail(_: libc::c_int) {
-        let line =
-            "sheaf: cannot read the input: it has shrunk meanwhile, or its disk has failed\n";
-        // SAFETY: Both calls are allowed in a signal's handler, and `line` has that length.
-        unsafe {
-            libc::write(libc::STDERR_FILENO, line.as_ptr().cast(), line.len());
-            libc::_exit(1);
-        }
-    }
-    // SAFETY: The handler touches no state, and never returns.
-    unsafe { libc::signal(libc::SIGBUS, fail as *const () as libc::sighandler_t) };
-}
-
-/// Pieces of a file, side by side in memory. The file must not change while this lives.
-pub struct Mapping(Mmap);
-
-impl Mapping {
-    /// Every piece starts on a page, and every piece but the last ends on one.
-    pub fn join(file: &File, pieces: &[Piece]) -> io::Result<Self> {
-        let length = pieces.iter().map(|piece| piece.length as usize).sum();
-        // SAFETY: Nothing here writes the file, and the user is told that nobody else may.
-        let whole = unsafe { MmapOptions::new().len(length).map(file)? };
-        let mut rest: &[u8] = &whole;
-        for piece in pieces {
-            let (place, after) = rest.split_at(piece.length as usize);
-            let (at, offset) = (place.as_ptr().cast_mut().cast(), piece.offset.cast_signed());
-            let flags = libc::MAP_SHARED | libc::MAP_FIXED;
-            // SAFETY: This replaces pages that belong to `whole`, which nothing has read yet.
-            let mapped = unsafe {
-                libc::mmap(at, place.len(), libc::PROT_READ, flags, file.as_raw_fd(), offset)
-            };
-            if mapped == libc::MAP_FAILED {
-                return Err(io::Error::last_os_error());
-            }
-            rest = after;
-        }
-        Ok(Self(whole))
-    }
-
-    pub fn bytes(&self) -> &[u8] {
-        &self.0
-    }
-
-    /// Takes the pages out of this process's resident size.
-    pub fn release_pages(&self) {
-        // SAFETY: The mapping is shared and read-only, so the next touch finds the same bytes.
-        unsafe { self.0.unchecked_advise(UncheckedAdvice::DontNeed).ok() };
     }
 }
 

@@ -1,14 +1,22 @@
 //! `sheaf verify`.
 
+use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
+
 use anyhow::{Result, bail, ensure};
 use serde_json::json;
-use sheaf_coordinator::VerifyReport;
+use sheaf_coordinator::{Share, VerifyReport};
 use sheaf_core::{FileName, Status};
+use sheaf_local::CommandClient;
 use sheaf_local::options::LocationOption;
 
 use crate::files::file_name;
 use crate::output::Output;
+use crate::shared::{Crew, CrewOption, needs_written_hold};
 use crate::show::{self, Size};
+
+/// How often ranks start again, if saves or repairs have made them verify different things.
+const TRIES: u32 = 4;
 
 /// Read all that a file's checkpoints hold, redundancy too, against its checksums
 ///
@@ -23,6 +31,8 @@ pub struct Verify {
     #[command(flatten)]
     location: LocationOption,
     #[command(flatten)]
+    crew: CrewOption,
+    #[command(flatten)]
     output: Output,
 }
 
@@ -30,23 +40,93 @@ impl Verify {
     pub fn run(mut self) -> Result<()> {
         let client = self.location.connect()?;
         self.file = client.stored_name(&self.file)?;
-        let bar = show::bar("Verifying", 0);
-        let progress = move |done, total| {
-            bar.set_length(total);
-            bar.set_position(done);
-        };
-        let verdicts = client.runtime.block_on(client.store.verify(&self.file, progress))?;
+        self.crew.run(client.site.location(), Some(Path::new(".")), |crew| {
+            for _ in 0..TRIES {
+                if let Some(verdicts) = self.verify(crew, &client)? {
+                    return self.judge(crew, &verdicts);
+                }
+            }
+            bail!("{} keeps changing while the ranks verify it", self.file)
+        })
+    }
+
+    fn verify(&self, crew: &mut Crew, client: &CommandClient) -> Result<Option<Vec<VerifyReport>>> {
+        let CommandClient { runtime, store, site, .. } = client;
+        let (ranks, share) = (crew.size(), Share { rank: crew.rank(), others: crew.size() - 1 });
+        let holds = crew.on_first("Verifying", || {
+            // Whatever is wrong with the file, verifying it says.
+            let file =
+                site.cluster.folder.and_then(|_| client.file(&self.file).ok()).unwrap_or_default();
+            let long = file.checkpoints.iter().filter(|kept| needs_written_hold(kept, ranks));
+            Ok(Vec::from_iter(long.filter_map(|kept| runtime.block_on(store.hold_in_folder(kept)))))
+        })?;
+        let verified = crew.work("Verifying", |progress| {
+            let note = |done, total| {
+                progress.done.store(done, Relaxed);
+                progress.total.store(total, Relaxed);
+            };
+            Ok(runtime.block_on(store.verifying(share).verify(&self.file, note))?)
+        });
+        holds.into_iter().flatten().for_each(|hold| runtime.block_on(hold.release()));
+        match ranks {
+            1 => verified.map(Some),
+            _ => add_up(crew, &verified?),
+        }
+    }
+
+    fn judge(&self, crew: &Crew, verdicts: &[VerifyReport]) -> Result<()> {
         let flat_file = verdicts.last().and_then(|newest| newest.flat_file.as_ref());
         let intact = verdicts.iter().all(VerifyReport::is_intact) && flat_file.is_none();
         let table = show::table(["CHECKPOINT", "STORED", "FINDING"], verdicts.iter().map(row));
         let findings = json!({ "file": self.file, "intact": intact, "checkpoints": verdicts });
-        self.output.print(&findings, table)?;
+        crew.print(&self.output, &findings, table)?;
         if let Some(flaw) = flat_file {
             bail!("the checkpoints of {} are whole, but {}", self.file, flaw.message);
         }
-        ensure!(intact, "{} {}", self.file, summary(&verdicts));
+        ensure!(intact, "{} {}", self.file, summary(verdicts));
         Ok(())
     }
+}
+
+/// What all ranks have found of the checkpoints that all have met, unless they have met different ones under
+/// one number. A checkpoint that only some have met has expired meanwhile, or is newer than the command.
+fn add_up(crew: &mut Crew, own: &[VerifyReport]) -> Result<Option<Vec<VerifyReport>>> {
+    let listed = own.iter().map(|it| (it.checkpoint, it.version, it.flat_file.clone()));
+    let listed = crew.lead("Verifying", || Ok(Vec::from_iter(listed)))?;
+    let (mut reports, ranks) = (Vec::new(), u128::from(crew.size()));
+    for (checkpoint, version, flat_file) in listed {
+        let own = own.iter().find(|it| it.checkpoint == checkpoint);
+        let counts = |it: &VerifyReport| {
+            [1, (it.version == version).into(), it.stored_bytes, it.damaged_bytes]
+        };
+        let mut counts = own.map(counts).unwrap_or_default().map(u128::from);
+        crew.add_up(&mut counts)?;
+        let [met, alike, stored, damaged] = counts;
+        let Some(own) = own.filter(|_| met == ranks) else { continue };
+        if alike < ranks {
+            return Ok(None);
+        }
+        // Damage counts before a failure to read.
+        let error = own.unreadable.clone().map(|it| ((it.status != Status::Corrupt).into(), it));
+        let unreadable = crew.least(&[error])?.remove(0).map(|(_, error)| error);
+        let (stored_bytes, damaged_bytes) = (stored as u64, damaged as u64);
+        let mut all = VerifyReport {
+            checkpoint,
+            stored_bytes,
+            damaged_bytes,
+            unreadable,
+            flat_file,
+            ..VerifyReport::default()
+        };
+        loop {
+            let next =
+                own.damaged_servers.difference(&all.damaged_servers).next().map(|id| (0, *id));
+            let Some((_, server)) = crew.least(&[next])?.remove(0) else { break };
+            all.damaged_servers.insert(server);
+        }
+        reports.push(all);
+    }
+    Ok((!reports.is_empty()).then_some(reports))
 }
 
 fn row(verdict: &VerifyReport) -> [String; 3] {

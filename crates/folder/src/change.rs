@@ -81,6 +81,8 @@ pub struct Change {
     pub(super) compared: Arc<Mutex<Vec<Stamp>>>,
     /// The numbers that the base of its save has replaced. Any that is still there has missed its expiry.
     pub(super) replaced_by_base: Range<Checkpoint>,
+    /// The checkpoints that it has found [held](super::holds).
+    pub(super) held: Arc<Mutex<std::collections::BTreeSet<Checkpoint>>>,
 }
 
 /// The changes that are being prepared or were put aside, given the `names` in a file's directory of work.
@@ -109,6 +111,7 @@ impl Folder {
             may_have_open_images: Arc::default(),
             vetted: Arc::default(),
             compared: Arc::default(),
+            held: Arc::default(),
             replaced_by_base: Checkpoint(0)..Checkpoint(0),
         })
     }
@@ -610,7 +613,7 @@ impl Change {
     }
 
     /// Where [`Self::remove`] puts what has this `label`.
-    fn removed_as(&self, label: &str) -> String {
+    pub(super) fn removed_as(&self, label: &str) -> String {
         match self.folder.host.has_bug(InjectedBug::LateRemoval) {
             true => self.folder.new_trash(&self.work),
             false => format!("{}/{REMOVED}{label}", self.dir_in_turn()),

@@ -103,6 +103,7 @@ impl Change {
             Ok(names) => names,
             Err(why) => return Due::Now(Err(why)),
         };
+        self.note_holds(&names);
         let numbers = numbers_in(&names);
         self.note_missing_ancestors(committed, &numbers).await;
         self.checkpoints.forget_unpinned(&names, &numbers).await;
@@ -345,7 +346,10 @@ impl Change {
         let mut result = Ok(());
         for number in numbers.into_iter().rev() {
             self.folder.host.step(Step::Expiring).await;
-            let Err(why) = self.remove_checkpoint(number).await else { continue };
+            let Err(why) = self.remove_checkpoint(number).await else {
+                self.keep_if_held(number).await;
+                continue;
+            };
             // Another change has ended the turn, and the rest is up to that one.
             if !self.folder.exists(&self.dir_in_turn()).await? {
                 return Err(why);

@@ -10,6 +10,7 @@
 //! | what it inherits is checked | [`inherited`] |
 //! | old ones expire, and one that is in doubt does not count towards `keep` | [`expiry`], [`doubt`] |
 //! | some are pinned, and those that were copied in count as such | [`pins`], [`survey`] |
+//! | one that a command is reading outlasts its expiry | [`holds`] |
 //! | damaged ones that a job has passed over are set aside | [`passed_over`] |
 //! | a save gets past a storage target that is stuck | [`stuck`], [`outlines`] |
 //! | one process at a time changes a file, although any may die or pause | [`change`], [`aside`] |
@@ -47,6 +48,7 @@ mod flat;
 mod flat_rights;
 mod former_images;
 mod hints;
+mod holds;
 mod image;
 mod image_move;
 mod inherited;
@@ -105,6 +107,7 @@ pub use self::checkpoints::Checkpoints;
 pub use self::doubt::warn_of_unnoted_rot;
 pub use self::draft::StoredDraft;
 pub use self::draft_place::DraftUse;
+pub use self::holds::Hold;
 pub use self::job_files::{JobFile, JobFiles};
 pub use self::refusal::Refusal;
 pub use self::save::Save;

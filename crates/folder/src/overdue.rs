@@ -45,7 +45,8 @@ impl Folder {
             let all_work = Vec::from_iter(files.iter().map(Work::of));
             let mut has_failed = for_all(all_work, fails).await?.contains(&true);
             let free = async |file: FileName| {
-                if let Err(why) = folder.checkpoints(&file)?.free_set_aside().await {
+                let own = folder.checkpoints(&file)?;
+                if let Err(why) = own.free_held().await.and(own.free_set_aside().await) {
                     tracing::info!("what was set aside of {file} cannot be freed: {why}");
                 }
                 Ok(())

@@ -290,7 +290,7 @@ impl Change {
         // If these went last, a crash would leave them to a new file of the same name.
         let is_note =
             |name: &&String| parse_keep_note(name).is_some() || parse_unpinned_note(name).is_some();
-        for note in names.iter().filter(is_note) {
+        for note in names.iter().filter(|name| is_note(name) || super::holds::is_of_hold(name)) {
             self.remove(&format!("{}/{note}", self.checkpoints.dir), note).await?;
         }
         if names.iter().any(|name| name == SET_ASIDE) {

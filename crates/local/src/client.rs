@@ -1,16 +1,11 @@
 //! A program's own connection to a cluster, for what is not a job's call.
 
 use anyhow::Result;
-use sheaf::{Job, Settings};
 use sheaf_catalog::Ledger;
 use sheaf_coordinator::StoreClient;
-use sheaf_core::folder::FolderOptions;
 use sheaf_core::records::File;
-use sheaf_core::{FileName, Rank, timeouts};
-use sheaf_net::os::variables::{self, environment};
+use sheaf_core::{FileName, timeouts};
 use sheaf_net::os::{Runtime, Site};
-
-use crate::fresh_job_name;
 
 /// A connection for listing, removing, verifying and recovering.
 pub struct CommandClient {
@@ -53,13 +48,5 @@ impl CommandClient {
             Some(Ok(Some(policy))) => policy.ignored_settings(cluster),
             _ => Vec::new(),
         }
-    }
-
-    /// A job in which this process is the only rank. In a folder it has the `options` that are set.
-    pub fn join_alone(&self, options: impl FnOnce(&mut FolderOptions)) -> Result<Job> {
-        let location = self.site.location().with_options(options);
-        let mut settings = Settings::new(location, &fresh_job_name(), Rank(0), 1);
-        settings.compression = variables::word(&environment, "SHEAF_COMPRESS")?.unwrap_or_default();
-        Ok(Job::join_with(&settings)?)
     }
 }

@@ -1,6 +1,6 @@
 //! What the command lines of all the tools have in common.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -101,6 +101,19 @@ impl LocationOption {
                       or SHEAF_CLUSTER";
         CommandClient::new(sheaf_fs::open_site(&self.location()?.context(advice)?)?, CLIENT_THREADS)
     }
+}
+
+/// A client of a second store, which is the folder or the cluster file at `path`.
+pub fn connect_to(path: &Path) -> Result<CommandClient> {
+    // That variable says where the first store's run has started.
+    let variable = |name: &str| environment(name).filter(|_| name != "SHEAF_FROM");
+    let path = std::path::absolute(path)?;
+    ensure!(path.try_exists()?, "there is no folder or cluster file {}", path.display());
+    let location = match path.is_dir() && !path.join(CLUSTER_FILE).exists() {
+        true => Location::folder(path, &variable)?,
+        false => Location::cluster(path, &variable)?,
+    };
+    CommandClient::new(sheaf_fs::open_site(&location)?, CLIENT_THREADS)
 }
 
 /// Reads the value of `--catalog`.

@@ -43,6 +43,8 @@ pub enum Step {
     Published,
     /// A flat file has been removed, and its checkpoints have not.
     Unpublished,
+    /// A command holds the checkpoint that it is to read. No job reaches this.
+    Held,
 }
 
 impl Step {

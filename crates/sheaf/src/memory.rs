@@ -65,22 +65,6 @@ impl Source for Arc<dyn RankMemory> {
     }
 }
 
-/// A source for a save, whose bytes count only if `check` still passes once they have been copied.
-pub(crate) struct Checked<C> {
-    pub memory: Borrowed,
-    pub check: C,
-}
-
-impl<C: Fn() -> Result<(), String> + Send + Sync> Source for Checked<C> {
-    fn take(&self, batch: &mut [Span<&mut [u8]>]) -> Result<(), String> {
-        self.memory.take(batch).and_then(|()| (self.check)())
-    }
-
-    fn give(&self, _: &[Span<&[u8]>]) -> Result<(), String> {
-        Err("its buffer is only for saving".into())
-    }
-}
-
 /// Some of this process's memory, by its address, so that another thread can be told of it.
 #[derive(Clone, Copy)]
 pub(crate) struct Region {

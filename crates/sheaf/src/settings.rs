@@ -187,6 +187,20 @@ impl Settings {
         Self::new(location, job, Rank(0), 1).tuned_by(&variable)
     }
 
+    /// As [`Self::from_env`], for a job at `location`, whichever store the environment names. There are
+    /// none unless this process is itself one of several ranks.
+    #[doc(hidden)]
+    pub fn launched_at(location: Location) -> Option<Self> {
+        let variable = |name: &str| match name {
+            "SHEAF_STORE" => Some(".".into()),
+            "SHEAF_CLUSTER" | "SHEAF_FROM" => None,
+            _ => environment(name),
+        };
+        let settings = Self::from_variables(&variable).ok().filter(|it| it.size > 1)?;
+        let is_a_rank = !JobLauncher::detect(&variable).is_child_of_a_rank();
+        is_a_rank.then_some(Self { location, ..settings })
+    }
+
     /// With the variables that say neither where checkpoints are, nor who the rank is.
     fn tuned_by(self, variable: Lookup) -> Result<Self, SheafError> {
         // Times are read as real numbers.

@@ -16,17 +16,16 @@ impl Voter {
         Self { rank, leader, next_poll: 0 }
     }
 
-    /// Waits for the votes of all ranks, and gives whether to stop.
-    pub async fn vote(&mut self, ballot: Ballot) -> Result<bool, SheafError> {
+    /// Waits for the votes of all ranks, and gives what they say together.
+    pub async fn vote(&mut self, ballot: Ballot) -> Result<Ballot, SheafError> {
         let vote = Vote { poll: self.next_poll, ballot };
         self.next_poll += 1;
         let lost =
             |error| Ballot::Failed(format!("rank {} lost its node's leader: {error}", self.rank));
         match self.leader.call(&vote).await.unwrap_or_else(lost) {
-            Ballot::GoOn => Ok(false),
-            Ballot::Stop => Ok(true),
             Ballot::Refused(why) => Err(Status::Invalid.because(why)),
             Ballot::Failed(why) => Err(Status::PeerLost.because(why)),
+            result => Ok(result),
         }
     }
 }

@@ -3,7 +3,7 @@
 use futures::FutureExt;
 use sheaf_core::arrays::Contents;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
-use sheaf_core::{ByteRange, Checkpoint, FileName, SheafError, Status};
+use sheaf_core::{ByteRange, Checkpoint, FileName, SheafError};
 use sheaf_store::Image;
 
 use super::StoreClient;
@@ -18,32 +18,6 @@ impl StoreClient {
     /// thousands of checkpoints changes nothing in the catalog.
     pub async fn peek_arrays(&self, checkpoint: &KeptCheckpoint) -> Result<Contents, SheafError> {
         self.context.reader(&checkpoint.root).arrays(checkpoint).await
-    }
-
-    /// As [`Self::peek_arrays`], but it waits for servers, and follows a repair.
-    ///
-    /// # Errors
-    /// [`Status::Expired`] if `file` no longer keeps the checkpoint, even if another has its number.
-    pub async fn arrays(
-        &self,
-        file: &FileName,
-        checkpoint: &KeptCheckpoint,
-    ) -> Result<Contents, SheafError> {
-        if let Ok(arrays) = self.peek_arrays(checkpoint).await {
-            return Ok(arrays);
-        }
-        let purpose = Purpose::Load(Some(checkpoint.number));
-        let (mut attempt, mut holds) = self.begin_attempt(file, purpose).await?;
-        let held = holds.remove(0);
-        let id = attempt.id;
-        if held.attempt != checkpoint.attempt {
-            let gone = Status::Expired.because(format!("{file} was replaced while it was read"));
-            return self.end_attempt(id, Err(gone)).await;
-        }
-        let lease = attempt.lease();
-        let mut hold = Hold::new(&attempt, file, held);
-        let read = hold.with_checkpoint(&mut attempt, |attempt, held| attempt.arrays(held).boxed());
-        self.end_attempt(id, lease.throughout(read).await).await
     }
 
     /// Gives `visit` the ranges in which a checkpoint holds data: in order, disjoint, and with

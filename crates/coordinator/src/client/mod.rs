@@ -10,6 +10,7 @@ mod endings;
 mod enrolment;
 mod exposed_writes;
 mod extents;
+mod folder_hold;
 mod following;
 mod open_checkpoint;
 mod purge;
@@ -29,7 +30,8 @@ pub use draft::{Departure, Draft};
 pub use draft_access::{DraftAccess, DraftChange, DraftTicket};
 pub use draft_segment::DraftSegment;
 pub use enrolment::Enrolment;
-pub use open_checkpoint::OpenCheckpoint;
+pub use folder_hold::FolderHold;
+pub use open_checkpoint::{HoldTicket, OpenCheckpoint};
 pub use purge::AsideSurvey;
 pub use recover::RecoveryReport;
 pub(crate) use redundancy::DegradedFile;
@@ -41,7 +43,7 @@ use sheaf_core::{
     AttemptId, Call, Checkpoint, Cluster, FileName, RunId, SheafError, Status, timeouts,
 };
 use sheaf_net::Host;
-pub use verify::VerifyReport;
+pub use verify::{Share, VerifyReport};
 pub use vouching::Vouching;
 
 use crate::Context;
@@ -59,6 +61,8 @@ pub struct StoreClient {
     pool: Arc<AggregatorPool>,
     /// See [`Self::counting_steps`].
     counting_steps: Arc<AtomicU64>,
+    /// How much of each checkpoint it verifies.
+    pub(crate) share: Share,
 }
 
 impl StoreClient {
@@ -73,6 +77,7 @@ impl StoreClient {
             pool: Arc::new(AggregatorPool::new(&context, Vec::new())),
             context,
             counting_steps: Arc::default(),
+            share: Share::default(),
         }
     }
 
@@ -93,6 +98,7 @@ impl StoreClient {
             pool: Arc::new(AggregatorPool::new(&context, Vec::new())),
             context,
             counting_steps: Arc::default(),
+            share: Share::default(),
         }
     }
 

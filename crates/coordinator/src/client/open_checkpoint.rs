@@ -1,7 +1,7 @@
 //! One checkpoint, open for reading in this process, with no job and no aggregator.
 //!
 //! It is held, so that it can be read after it expires or its file is removed: on servers by an
-//! attempt in the catalog, and in a folder by keeping its files open. Right answers do not depend on
+//! attempt in the catalog, and in a folder by keeping its files open, or by a note that yields to a save. Right answers do not depend on
 //! that hold: the names of objects never recur, and every byte is checked. Without the hold a read
 //! can only fail.
 
@@ -9,6 +9,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use sheaf_core::arrays::Contents;
+use sheaf_core::extents::Extents;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::retry::may_pass;
 use sheaf_core::{AttemptId, ByteRange, Checkpoint, FileName, SheafError, Status, timeouts};
@@ -16,6 +18,7 @@ use sheaf_net::{Budget, JoinHandle};
 use sheaf_store::{Image, SegmentReader};
 use tokio::sync::OnceCell;
 
+use super::folder_hold::FolderHold;
 use super::{JOB_NAME, StoreClient};
 use crate::Context;
 use crate::retry::{Retries, RetryPolicy};
@@ -23,7 +26,24 @@ use crate::retry::{Retries, RetryPolicy};
 /// A checkpoint that is held until it is closed. If it is dropped instead, its lease lapses.
 pub struct OpenCheckpoint {
     current: Arc<Mutex<Arc<HeldCheckpoint>>>,
-    lease: Mutex<Option<JoinHandle<()>>>,
+    /// Absent if the hold is another process's.
+    lease: Mutex<Option<Lease>>,
+}
+
+enum Lease {
+    /// It is renewed for as long as this task is not dropped.
+    Attempt {
+        _renewing: JoinHandle<()>,
+    },
+    Note(Option<FolderHold>),
+}
+
+/// What another process needs in order to read a checkpoint that this one holds.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct HoldTicket {
+    holder: AttemptId,
+    file: FileName,
+    checkpoint: KeptCheckpoint,
 }
 
 /// The checkpoint as it is stored now. This is replaced after a repair, or a lapse of the lease.
@@ -47,8 +67,33 @@ impl StoreClient {
         wanted: Option<(Checkpoint, AttemptId)>,
     ) -> Result<OpenCheckpoint, SheafError> {
         let current = Arc::new(Mutex::new(Arc::new(self.hold(file, wanted).await?)));
-        let lease = self.context.host.task(keep_holding(current.clone()));
-        Ok(OpenCheckpoint { current, lease: Mutex::new(Some(lease)) })
+        let _renewing = self.context.host.task(keep_holding(current.clone()));
+        Ok(OpenCheckpoint { current, lease: Mutex::new(Some(Lease::Attempt { _renewing })) })
+    }
+
+    /// As [`Self::open`], for a long read that other processes may share. In a folder this writes a hold,
+    /// if it can. Open files would hold nothing for other machines, and could not yield their room.
+    pub async fn open_for_long(
+        &self,
+        file: &FileName,
+        wanted: Option<(Checkpoint, AttemptId)>,
+    ) -> Result<OpenCheckpoint, SheafError> {
+        if self.context.cluster.folder.is_none() {
+            return self.open(file, wanted).await;
+        }
+        let held = self.find_held(file, wanted).await?;
+        let note = self.hold_in_folder(&held.checkpoint).await;
+        let current = Arc::new(Mutex::new(Arc::new(held)));
+        Ok(OpenCheckpoint { current, lease: Mutex::new(Some(Lease::Note(note))) })
+    }
+
+    /// Opens the checkpoint of a `ticket`, for as long as its holder keeps it open.
+    pub fn open_beside(&self, ticket: HoldTicket) -> OpenCheckpoint {
+        let HoldTicket { holder, file, checkpoint } = ticket;
+        let (client, reader) = (self.clone(), self.context.reader(&checkpoint.root));
+        let held =
+            HeldCheckpoint { client, holder, file, checkpoint, reader, image: OnceCell::new() };
+        OpenCheckpoint { current: Arc::new(Mutex::new(Arc::new(held))), lease: Mutex::new(None) }
     }
 
     async fn hold(
@@ -178,9 +223,13 @@ impl HeldCheckpoint {
         self.image.get_or_try_init(|| read).await
     }
 
-    async fn read(&self, offset: u64, into: &mut [u8], memory: &Budget) -> Result<(), SheafError> {
-        let wanted = [ByteRange::at(offset, into.len() as u64)].into_iter().collect();
-        self.image().await?.read(&wanted, into, memory).await
+    async fn read(
+        &self,
+        wanted: &Extents,
+        into: &mut [u8],
+        memory: &Budget,
+    ) -> Result<(), SheafError> {
+        self.image().await?.read(wanted, into, memory).await
     }
 
     async fn list(
@@ -241,16 +290,21 @@ impl HeldCheckpoint {
         })
     }
 
-    /// A fresh hold on the same checkpoint, if it has been repaired or the cluster file has
+    /// A fresh hold on the same checkpoint, if it has been repaired or moved, or the cluster file has
     /// changed.
     async fn renewed(&self) -> Option<Self> {
         let Self { client, holder, file, checkpoint, .. } = self;
         let context = client.context.renewed().await;
         let refresh = || client.context.ledger.refresh_hold(*holder, file, checkpoint);
         let latest = match self.current_record().await {
-            Ok(Some(now)) if now.root != checkpoint.root => Some(refresh().await.unwrap_or(now)),
+            Ok(Some(now)) if now.root != checkpoint.root && client.context.backend.has_repair() => {
+                Some(refresh().await.unwrap_or(now))
+            }
             // The hold may have moved just before the checkpoint expired.
-            Ok(None) if client.context.backend.has_repair() => refresh().await,
+            Ok(None) => match client.context.folder() {
+                Some(folder) => folder.find_held(checkpoint).await,
+                None => refresh().await,
+            },
             _ => None,
         };
         let checkpoint = match latest {
@@ -275,6 +329,11 @@ impl OpenCheckpoint {
         self.current.lock().clone()
     }
 
+    /// The name of its file.
+    pub fn file(&self) -> FileName {
+        self.held().file.clone()
+    }
+
     /// The checkpoint's record.
     pub fn record(&self) -> KeptCheckpoint {
         self.held().checkpoint.clone()
@@ -292,7 +351,7 @@ impl OpenCheckpoint {
         into: &mut [u8],
         memory: &Budget,
     ) -> Result<(), SheafError> {
-        self.held().read(offset, into, memory).await
+        self.held().read(&one_extent(offset, into), into, memory).await
     }
 
     /// Fills `into` with the bytes from `offset` on. Bytes in transit are charged to `memory`.
@@ -302,11 +361,21 @@ impl OpenCheckpoint {
         into: &mut [u8],
         memory: &Budget,
     ) -> Result<(), SheafError> {
+        self.read_extents(&one_extent(offset, into), into, memory).await
+    }
+
+    /// As [`Self::read`], for the `wanted` extents, back to back.
+    pub async fn read_extents(
+        &self,
+        wanted: &Extents,
+        into: &mut [u8],
+        memory: &Budget,
+    ) -> Result<(), SheafError> {
         let client = self.held().client.clone();
         let mut retries = retries(&client.context);
         loop {
             let held = self.held();
-            match held.read(offset, into, memory).await {
+            match held.read(wanted, into, memory).await {
                 Ok(()) => return Ok(()),
                 Err(error) => self.prepare_retry(&held, error, &mut retries).await?,
             }
@@ -328,6 +397,29 @@ impl OpenCheckpoint {
                 Ok(listed) => return Ok(listed),
                 Err(error) => self.prepare_retry(&held, error, &mut retries).await?,
             }
+        }
+    }
+
+    /// The checkpoint's arrays and attributes.
+    pub async fn arrays(&self) -> Result<Contents, SheafError> {
+        let client = self.held().client.clone();
+        let mut retries = retries(&client.context);
+        loop {
+            let held = self.held();
+            match held.reader.arrays(&held.checkpoint).await {
+                Ok(arrays) => return Ok(arrays),
+                Err(error) => self.prepare_retry(&held, error, &mut retries).await?,
+            }
+        }
+    }
+
+    /// See [`StoreClient::open_beside`].
+    pub fn ticket(&self) -> HoldTicket {
+        let held = self.held();
+        HoldTicket {
+            holder: held.holder,
+            file: held.file.clone(),
+            checkpoint: held.checkpoint.clone(),
         }
     }
 
@@ -353,10 +445,18 @@ impl OpenCheckpoint {
 
     /// Ends the hold.
     pub async fn close(&self) {
-        self.lease.lock().take();
+        let Some(lease) = self.lease.lock().take() else { return };
+        match lease {
+            Lease::Note(Some(note)) => note.release().await,
+            other => drop(other),
+        }
         let held = self.held();
         held.client.end_attempt(held.holder, Ok(())).await.ok();
     }
+}
+
+fn one_extent(offset: u64, bytes: &[u8]) -> Extents {
+    Extents::from_iter([ByteRange::at(offset, bytes.len() as u64)])
 }
 
 /// A read waits for servers as long as a job's does.

@@ -1,8 +1,10 @@
 //! Checking every stored byte of checkpoints, under a hold that keeps them from being reclaimed.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use futures::StreamExt;
+use sheaf_core::digest::Digest;
 use sheaf_core::image::{Blob, Index, LostParts, Manifest, Part, Segment};
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::retry::may_pass;
@@ -16,6 +18,31 @@ use crate::retry::Retries;
 
 /// Segments that are verified at a time.
 const AT_ONCE: usize = 16;
+
+/// What one of several processes verifies. Their reports of a checkpoint add up, if all have the same version.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Share {
+    /// Which process this is.
+    pub rank: u32,
+    /// How many others there are.
+    pub others: u32,
+}
+
+impl Share {
+    /// Whether it has all that is no segment.
+    pub(crate) fn is_first(self) -> bool {
+        self.rank == 0
+    }
+
+    /// Its segments of a `manifest`. They are dealt out by size, the largest first.
+    pub(crate) fn of(self, manifest: &Manifest) -> Vec<Arc<Segment>> {
+        let mut segments = Vec::from_iter(manifest.segments().into_values());
+        if self.others > 0 {
+            segments.sort_by_key(|segment| std::cmp::Reverse(segment.bytes));
+        }
+        segments.into_iter().skip(self.rank as usize).step_by(self.others as usize + 1).collect()
+    }
+}
 
 /// What verifying one checkpoint found.
 #[derive(Debug, Clone, Default, PartialEq, Eq, serde::Serialize)]
@@ -34,9 +61,18 @@ pub struct VerifyReport {
     /// What is wrong with the ordinary file of a flat one, if this is the newest and all are whole.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub flat_file: Option<SheafError>,
+    /// Tells what was verified from another checkpoint of that number, and from a repair.
+    #[serde(skip)]
+    pub version: [u8; 8],
 }
 
 impl VerifyReport {
+    /// A report of a `checkpoint` of which nothing has been read yet.
+    pub(crate) fn of(checkpoint: &KeptCheckpoint) -> Self {
+        let version = Digest::of_items([(checkpoint.attempt, &checkpoint.root.blob)]).short();
+        Self { checkpoint: checkpoint.number, version, ..Self::default() }
+    }
+
     /// Whether everything, redundancy too, matched its checksums.
     pub fn is_intact(&self) -> bool {
         self.damaged_servers.is_empty() && self.unreadable.is_none()
@@ -54,6 +90,12 @@ impl VerifyReport {
 }
 
 impl StoreClient {
+    /// As this one, but it verifies only a `share` of each checkpoint.
+    #[must_use]
+    pub fn verifying(&self, share: Share) -> Self {
+        Self { share, ..self.clone() }
+    }
+
     /// Has every stripe of every kept checkpoint of `file` read against its checksums.
     /// `progress` is given the bytes done and the bytes in all, of the current checkpoint.
     pub async fn verify(
@@ -119,10 +161,12 @@ impl StoreClient {
             None => Ok(()),
         };
         let (reader, root) = (self.context.server_reader(), &checkpoint.root);
-        let mut report = VerifyReport { checkpoint: checkpoint.number, ..VerifyReport::default() };
-        let (bad, _) =
-            self.check(rosters, &reader, &root.parts, &Vec::from_iter(root.blobs())).await;
-        report.add(&root.parts, &bad);
+        let mut report = VerifyReport::of(checkpoint);
+        if self.share.is_first() {
+            let (bad, _) =
+                self.check(rosters, &reader, &root.parts, &Vec::from_iter(root.blobs())).await;
+            report.add(&root.parts, &bad);
+        }
         let manifest = reader.manifest(root).await.unwrap_or_else(|error| {
             report.unreadable = Some(error);
             Manifest::default()
@@ -131,10 +175,10 @@ impl StoreClient {
             report.unreadable = reader.arrays(checkpoint).await.err();
         }
         note(report.unreadable.as_ref())?;
-        let total =
-            report.stored_bytes + manifest.parts().iter().map(|part| part.bytes).sum::<u64>();
-        let segments = manifest.segments();
-        let checks = segments.values().map(|segment| async {
+        let segments = self.share.of(&manifest);
+        let parts = segments.iter().flat_map(|segment| &segment.parts);
+        let total = report.stored_bytes + parts.map(|part| part.bytes).sum::<u64>();
+        let checks = segments.iter().map(|segment| async {
             (&segment.parts, self.check_segment(rosters, &reader, segment).await)
         });
         let mut checks =

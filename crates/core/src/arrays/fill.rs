@@ -17,7 +17,8 @@ pub(super) fn fill_cell(array: &Array, metadata: &Metadata) -> Result<Vec<u8>, S
     cell_of(array.element, value).ok_or_else(unfit)
 }
 
-fn cell_of(element: Element, value: &Value) -> Option<Vec<u8>> {
+/// The bytes of a cell of this type that has this `value`, if the type can hold that.
+pub fn cell_of(element: Element, value: &Value) -> Option<Vec<u8>> {
     match element {
         Element::Int8 => integer::<i8>(value),
         Element::Int16 => integer::<i16>(value),

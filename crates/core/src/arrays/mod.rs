@@ -33,6 +33,7 @@ pub use self::block::{Block, Rows};
 use self::cells::Cells;
 pub use self::declaration::Declaration;
 pub use self::element::Element;
+pub use self::fill::cell_of;
 pub use self::gaps::Survey;
 pub use self::inventory::{Inventory, SurveyedBlock};
 pub use self::map::Map;
@@ -82,7 +83,7 @@ impl Array {
     }
 
     /// The indices of the cell that has its byte at `offset`.
-    fn cell_at(&self, offset: u64) -> Vec<u64> {
+    pub fn cell_at(&self, offset: u64) -> Vec<u64> {
         let mut rest = offset / self.element.size();
         let mut cell = vec![0; self.shape.len()];
         for axis in self.fastest_first() {
@@ -99,7 +100,7 @@ impl Array {
     }
 
     /// Whether they are the same, but for orders that lay out their cells alike.
-    fn is_laid_out_like(&self, other: &Self) -> bool {
+    pub fn is_laid_out_like(&self, other: &Self) -> bool {
         let long_axes = self.shape.iter().filter(|cells| **cells > 1).count();
         (&self.name, self.element, &self.shape) == (&other.name, other.element, &other.shape)
             && (self.order == other.order || long_axes < 2)

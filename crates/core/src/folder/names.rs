@@ -15,6 +15,11 @@
 //!
 //! The rest is for jobs that are running, and may be deleted when none is:
 //!
+//! | path under `FILE.sheaf/` | contents |
+//! | --- | --- |
+//! | `sheaf-hold-N@DATE@*` | an empty file: a command is reading N, at least until that date |
+//! | `sheaf-held-N/` | N, which has expired under such a hold |
+//!
 //! | path under `FILE.sheaf/.work/` | contents |
 //! | --- | --- |
 //! | `save-TICKET/` | a checkpoint that is being built |

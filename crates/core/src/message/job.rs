@@ -205,6 +205,8 @@ pub enum Ballot {
     GoOn,
     /// It should save, and end.
     Stop,
+    /// The ranks are a command's, and have found this. Tallies merge.
+    Tally(crate::tree::Tally),
     /// A rank has this mistake in its arguments.
     Refused(String),
     /// A rank is lost or late, so no poll can end any more.

@@ -10,6 +10,12 @@ pub const FOLDER_TURN: Duration = Duration::from_secs(2);
 /// that one. A holder does a few small syncs.
 pub const EXPORT_TURN: Duration = Duration::from_secs(5);
 
+/// How long a command's hold on a checkpoint lasts without a renewal.
+pub const FOLDER_HOLD: Duration = Duration::from_secs(60);
+
+/// How long such a command waits for a checkpoint that has expired to arrive where it is kept.
+pub const FOLDER_HOLD_MOVE: Duration = Duration::from_secs(5);
+
 /// How long a process waits while another of its machine writes the same file on Lustre. Any user can
 /// pretend to be that one.
 pub const FOLDER_WRITE_TURN: Duration = Duration::from_secs(10);

@@ -22,6 +22,7 @@ mod poll;
 mod rank;
 mod roll_call;
 mod silence;
+mod tally;
 
 pub use arrivals::Arrivals;
 pub use leader::{
@@ -31,3 +32,4 @@ pub use poll::{Poll, PollResults};
 pub use rank::{RankAction, RankEvent, RankProtocol};
 pub use roll_call::{Attendance, Proposals};
 pub use silence::{NeighbourStatus, NeighbourVerdict, SilenceWatch, witnesses, witnesses_needed};
+pub use tally::Tally;

@@ -27,8 +27,12 @@ impl Poll {
     /// Counts a child's vote. A failure counts whichever poll it is from.
     pub fn count(&mut self, child: ChildId, Vote { poll, ballot }: Vote) {
         if matches!(ballot, Ballot::Failed(_)) || poll == self.number {
-            self.voters.insert(child);
-            self.tally = std::mem::take(&mut self.tally).max(ballot);
+            let is_new = self.voters.insert(child);
+            self.tally = match (std::mem::take(&mut self.tally), ballot) {
+                (Ballot::Tally(all), Ballot::Tally(own)) if is_new => Ballot::Tally(all.merge(own)),
+                (all, Ballot::Tally(_)) if !is_new => all,
+                (all, own) => all.max(own),
+            };
         }
     }
 
@@ -99,6 +103,18 @@ mod tests {
         assert_eq!(poll.begun(), None);
         vote(poll, 1, 1, Ballot::GoOn);
         assert_eq!(vote(poll, 0, 1, Ballot::GoOn), Some(Ballot::GoOn));
+    }
+
+    #[test]
+    fn a_repeated_tally_is_added_once() {
+        let tally = |sum, least| {
+            let (sums, least) = ([(0, sum)].into(), [(0, (least, Vec::new()))].into());
+            Ballot::Tally(crate::tree::Tally { sums, least })
+        };
+        let poll = &mut Poll::default();
+        vote(poll, 0, 0, tally(5, 8));
+        vote(poll, 0, 0, tally(5, 8));
+        assert_eq!(vote(poll, 1, 0, tally(1, 3)), Some(tally(6, 3)));
     }
 
     #[test]

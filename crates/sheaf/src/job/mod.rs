@@ -7,6 +7,7 @@
 mod arrays;
 mod background;
 mod restart;
+mod sharing;
 mod stopping;
 
 use std::ffi::CString;
@@ -27,7 +28,7 @@ use crate::background::Background;
 use crate::connect::{connect, connect_to_refuse};
 use crate::copies::Delivery;
 use crate::exiting::{block_on, on_a_live_thread};
-use crate::memory::{Borrowed, Checked, Region, Source};
+use crate::memory::{Borrowed, Region, Source};
 use crate::pace::Pace;
 use crate::voter::Voter;
 use crate::{CallArguments, Member, Settings};
@@ -167,22 +168,6 @@ impl Job {
     ) -> Outcome {
         let arguments = CallArguments::ReplaceArrays { file, number: checkpoint, arrays };
         self.write(arguments, pieces, buffer)
-    }
-
-    /// Saves a `buffer` that another program can change, such as a mapped file. The call fails, as
-    /// invalid, if `check` does after any copy from it.
-    pub fn save_checked(
-        &mut self,
-        arguments: CallArguments<'_>,
-        pieces: &[Piece],
-        buffer: &[u8],
-        check: impl Fn() -> Result<(), String> + Send + Sync + 'static,
-    ) -> Outcome {
-        let source = |memory| Checked { memory, check };
-        // SAFETY: the buffer is borrowed for the whole call, and `Checked` never writes to it.
-        self.run(async |member| unsafe {
-            call_with_buffer(member, arguments, pieces, Region::of(buffer), source).await
-        })
     }
 
     fn write(&mut self, arguments: CallArguments<'_>, pieces: &[Piece], buffer: &[u8]) -> Outcome {

@@ -31,6 +31,10 @@ impl Job {
     }
 
     fn vote(&mut self, ballot: Ballot) -> Result<bool, SheafError> {
+        self.poll(ballot).map(|result| result == Ballot::Stop)
+    }
+
+    pub(super) fn poll(&mut self, ballot: Ballot) -> Result<Ballot, SheafError> {
         let is_saving = self.is_saving();
         let vote = || block_on(&self.runtime, self.voter.vote(ballot));
         // That save has freed the spare memory, which must stay free until it ends.

@@ -578,6 +578,6 @@ impl Backend for InFolder {
         file: &FileName,
         progress: Progress<'_>,
     ) -> Result<Vec<VerifyReport>, SheafError> {
-        self.verify_all(&client.context, file, progress).await
+        self.verify_all(&client.context, client.share, file, progress).await
     }
 }

@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt};
 use sheaf_core::folder::Format;
-use sheaf_core::image::{Manifest, Segment};
+use sheaf_core::image::Segment;
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{ByteRange, FileName, SheafError, Status};
 use sheaf_folder::{Checkpoints, warn_of_unnoted_rot};
 use sheaf_fs::within_from;
+use sheaf_store::SegmentReader;
 
 use super::{InFolder, retrying};
 use crate::backend::Progress;
-use crate::{Context, VerifyReport};
+use crate::{Context, Share, VerifyReport};
 
 /// Segments that are read at a time.
 const AT_ONCE: usize = 16;
@@ -21,6 +22,7 @@ impl InFolder {
     pub(super) async fn verify_all(
         &self,
         context: &Context,
+        share: Share,
         file: &FileName,
         progress: Progress<'_>,
     ) -> Result<Vec<VerifyReport>, SheafError> {
@@ -30,17 +32,19 @@ impl InFolder {
             if record == File::default() {
                 return Err(Status::NotCommitted.because(format!("{file} has no checkpoint")));
             }
-            let reports = self.verify_record(context, file, &checkpoints, record, progress).await;
+            let reports =
+                self.verify_record(context, share, file, &checkpoints, record, progress).await;
             if !reports.is_empty() {
                 return Ok(reports);
             }
         }
     }
 
-    /// Leaves out the checkpoints that go meanwhile.
+    /// Leaves out the checkpoints that go meanwhile, unless a hold has kept them.
     async fn verify_record(
         &self,
         context: &Context,
+        share: Share,
         file: &FileName,
         checkpoints: &Checkpoints,
         record: File,
@@ -56,8 +60,9 @@ impl InFolder {
             });
         }
         for kept in &record.checkpoints {
-            let mut report = self.read_through(context, kept, progress).await;
-            if is_flat && report.unreadable.is_none() {
+            let mut report = self.read_through(context, share, kept, progress).await;
+            let is_read = report.unreadable.is_none();
+            if is_flat && share.is_first() && report.unreadable.is_none() {
                 let checked =
                     retrying(context, || self.folder.check_holes(checkpoints, kept)).await;
                 report.unreadable = checked.err();
@@ -65,7 +70,11 @@ impl InFolder {
             // The manifest need not name every file, and this also tells damage from a removal.
             let has_all_files = retrying(context, || checkpoints.check_files(kept)).await;
             match has_all_files {
-                Err(error) if error.status == Status::Expired => continue,
+                Err(error) if error.status == Status::Expired => {
+                    let is_held = is_read && self.folder.find_held(kept).await.is_some();
+                    reports.extend(is_held.then_some(VerifyReport { unreadable: None, ..report }));
+                    continue;
+                }
                 checked => report.unreadable = report.unreadable.or(checked.err()),
             }
             if let Some(damage) =
@@ -80,6 +89,7 @@ impl InFolder {
         reports.sort_by_key(|report| report.checkpoint);
         let is_own = record.checkpoints.iter().all(|kept| within_from(&kept.root.dir).is_none());
         if is_flat
+            && share.is_first()
             && is_own
             && reports.iter().all(VerifyReport::is_intact)
             && let Some(newest) = reports.last_mut()
@@ -93,28 +103,34 @@ impl InFolder {
     async fn read_through(
         &self,
         context: &Context,
+        share: Share,
         checkpoint: &KeptCheckpoint,
         progress: Progress<'_>,
     ) -> VerifyReport {
+        let mut report = VerifyReport::of(checkpoint);
         let reader = self.folder.uncached_reader(&checkpoint.root.dir);
-        let mut report = VerifyReport { checkpoint: checkpoint.number, ..VerifyReport::default() };
         let manifest = retrying(context, || reader.manifest(&checkpoint.root)).await;
-        let segments = manifest.as_ref().map(Manifest::segments).unwrap_or_default();
+        let segments = manifest.as_ref().map(|it| share.of(it)).unwrap_or_default();
         report.unreadable = manifest.err();
         if report.unreadable.is_none() {
             report.unreadable = retrying(context, || reader.arrays(checkpoint)).await.err();
         }
-        let read = async |segment: &Arc<Segment>| {
+        let read_with = async |reader: &dyn SegmentReader, segment: &Segment| {
             for entry in retrying(context, || reader.entries(segment)).await? {
                 let all = ByteRange::at(0, entry.data.length());
                 retrying(context, || reader.read_entry(&entry, all, None)).await?;
             }
-            Ok(())
+            Ok::<_, SheafError>(())
         };
-        let reads =
-            segments.values().map(|segment| read(segment).map(|read| (segment.bytes, read)));
+        let read = async |segment: &Arc<Segment>| {
+            let Err(error) = read_with(&*reader, segment).await else { return Ok(()) };
+            // It may have expired under a hold.
+            let Some(moved) = self.folder.find_held(checkpoint).await else { return Err(error) };
+            read_with(&*self.folder.uncached_reader(&moved.root.dir), segment).await
+        };
+        let reads = segments.iter().map(|segment| read(segment).map(|read| (segment.bytes, read)));
         let mut reads = futures::stream::iter(reads.collect::<Vec<_>>()).buffer_unordered(AT_ONCE);
-        let total = segments.values().map(|segment| segment.bytes).sum();
+        let total = segments.iter().map(|segment| segment.bytes).sum();
         while let Some((bytes, read)) = reads.next().await {
             report.stored_bytes += bytes;
             if let Err(error) = read {

@@ -1,0 +1,20 @@
+//! Named arrays to and from netCDF files.
+//!
+//! An [`Export`] says where each byte of a checkpoint belongs in a file of the format CDF-5, so any number of
+//! processes can write that side by side. An [`Import`] gives any range of the checkpoint that a file stands for.
+//! The classic formats are read here. netCDF-4 is read by the netCDF library, which is loaded only then.
+
+mod attributes;
+mod classic;
+mod dataset;
+mod export;
+mod import;
+mod library;
+mod slabs;
+#[cfg(test)]
+mod tests;
+
+pub use attributes::stands_for_the_same;
+pub use dataset::LeftOut;
+pub use export::Export;
+pub use import::{Import, MAGIC_BYTES, is_netcdf};
