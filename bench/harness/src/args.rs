@@ -119,6 +119,11 @@ pub struct Args {
     /// Only restart, with any number of ranks, from what a run with the same pattern left behind
     #[arg(long, conflicts_with_all = ["method", "fault"], help_heading = HOW)]
     pub(crate) read_only: bool,
+    // Spares a large run the time of a restart. It is off because no byte is then checked. Turn it on
+    // if `--read-only` follows. It gains no speed. See journal/where-the-time-goes.md.
+    /// Only save, and leave the restart and the check to a later run with --read-only
+    #[arg(long, conflicts_with_all = ["read_only", "check_each", "fault"], help_heading = HOW)]
+    pub(crate) save_only: bool,
     /// A shell command that each machine runs before each restart, such as one that empties caches
     #[arg(long, value_name = "COMMAND", help_heading = HOW)]
     pub(crate) before_restart: Option<String>,

@@ -1,6 +1,6 @@
 //! What was measured. [`Series`] is the output of `--json`: times in seconds, sizes in bytes.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 use sheaf_core::cluster::Model;
@@ -85,6 +85,13 @@ impl Tally {
             resident: self.resident.max(other.resident),
             report: self.report,
         }
+    }
+
+    /// When the last of these ranks entered `call` and when the last returned, in Unix seconds.
+    pub fn span_of(&self, call: Call) -> serde_json::Value {
+        let [entered, returned] = [self.last_entry, self.last_return]
+            .map(|time| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64());
+        serde_json::json!({ "call": call.to_string(), "entered": entered, "returned": returned })
     }
 
     /// Counts work that followed the ranks' own as part of the call.

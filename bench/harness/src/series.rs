@@ -104,10 +104,11 @@ impl<'a> Driver<'a> {
     }
 
     fn save_series(&mut self, measurement: &mut Measurement) -> Result<()> {
-        let Args { saves, check_each, ref fault, .. } = *self.args;
+        let Args { saves, check_each, save_only, ref fault, .. } = *self.args;
         for number in 1..=saves {
             self.save(measurement, Checkpoint(number), None)?;
-            if check_each || number == saves || (number == 1 && self.load.update.is_some()) {
+            let is_base = number == 1 && self.load.update.is_some();
+            if !save_only && (check_each || number == saves || is_base) {
                 self.restart(measurement, Checkpoint(number))?;
             }
         }
@@ -185,6 +186,9 @@ impl<'a> Driver<'a> {
             }
             None => measurement.rank_processes.enter(call)?,
         };
+        if self.args.json && self.machines.count > 1 {
+            eprintln!("{}", tally.span_of(call));
+        }
         let tally = self.machines.gather(tally)?.into_iter().reduce(Tally::merge);
         if let (Some(observer), Some(mut tally)) = (&mut self.observer, tally) {
             if let (Some(attempts), Call::Save(_)) = (&measurement.attempts, call) {

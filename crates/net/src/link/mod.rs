@@ -15,12 +15,13 @@ mod receiving;
 mod sending;
 mod service;
 mod silence;
+mod timing;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::panic::AssertUnwindSafe;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,6 +37,7 @@ use self::label::Label;
 use self::sending::Outgoing;
 pub use self::service::{Answer, Incoming, Router, Service, serve};
 pub use self::silence::KeepAlive;
+use self::timing::Timing;
 use crate::{Address, Buffer, Bulk, Frame, Host, Pipe, Watched};
 
 /// Why a request got no reply. The other end may or may not have acted on it.
@@ -121,6 +123,8 @@ struct Shared {
     progress: Arc<AtomicU64>,
     /// Why the link was closed, if it was.
     why_closed: Watched<Option<LinkError>>,
+    /// The other end's address, if this end has dialled it over the network.
+    dialled: OnceLock<String>,
 }
 
 /// A handle to an open connection, which lasts until it breaks or is closed.
@@ -145,6 +149,7 @@ impl Link {
             hung_up: AtomicBool::new(false),
             progress: pipe.progress.clone(),
             why_closed: Watched::default(),
+            dialled: OnceLock::new(),
         }));
         let Pipe { sender, receiver, progress } = pipe;
         link.drive(link.clone().send_all(sender));
@@ -161,7 +166,11 @@ impl Link {
         silence: Duration,
     ) -> Result<Self, LinkError> {
         let pipe = host.timeout(silence, host.dial(address)).await;
-        Ok(Self::open(host, pipe.ok_or(LinkError::Silent(silence))??, service, silence))
+        let link = Self::open(host, pipe.ok_or(LinkError::Silent(silence))??, service, silence);
+        if let Address::Network(address) = address {
+            link.0.dialled.get_or_init(|| address.clone());
+        }
+        Ok(link)
     }
 
     /// Asks, and waits for the reply. Dropping the future withdraws the request.
@@ -177,6 +186,7 @@ impl Link {
     ) -> Result<(R::Reply, Bytes), LinkError> {
         let _keep_alive = self.keep_alive();
         let mut bulk: Bulk = bulk.into();
+        let mut timing = Timing::begin::<R>(self, bulk.parts.iter().map(Bytes::len).sum());
         let (id, receiver) = self.expect_reply(&mut bulk);
         let _withdraw = Withdraw { link: self, id };
         self.post(Label::Request { id, kind: R::KIND }, Frame::new(encode(request), bulk), None);
@@ -184,6 +194,7 @@ impl Link {
             // A reply that does not decode closes the link, because callers take any error to mean
             // that it is closed.
             Ok(Ok((head, bulk))) => {
+                timing.iter_mut().for_each(|timing| timing.note_reply(bulk.len()));
                 let reply = decode(&head).map_err(LinkError::from);
                 Ok((reply.inspect_err(|error| self.fail(error.clone()))?, bulk))
             }
