@@ -62,7 +62,7 @@ class Line:
         seat = Seat(self.hosts.catalog[0], roles.host)
         if not (roster := seat.hear("roster")):
             raise SystemExit("no roster")
-        self.record["met"] = time.time()
+        self.record |= {"met": time.time(), "address": seat.link.getsockname()[0]}
         parts = {"catalog": self.hosts.catalog, "server": self.hosts.servers, "aggregator": roster["aggregators"], "node": roster["nodes"]}
         self.record["role"] = next((role for role, hosts in parts.items() if roles.host in hosts), "spare")
         faults = [fault for fault in self.options.fault if parts[fault.role][fault.number] == roles.host]

@@ -56,8 +56,7 @@ def asked(requests: list[Request], servers: set[str], start: float, end: float) 
     marks = [bytearray(steps), bytearray(steps)]
     for request in requests:
         if request.size:
-            first, last = (min(round((at - start) / STEP), steps) for at in (request.start, request.start + request.seconds))
-            first = max(first, 0)
+            first, last = (min(max(round((at - start) / STEP), 0), steps) for at in (request.start, request.start + request.seconds))
             marks[request.host not in servers][first:last] = b"\1" * (last - first)
     states = bytes(server + 2 * node for server, node in zip(*marks, strict=True))
     return [[states.count(state, at, at + STEPS_IN_BIN) for state in range(len(ASKED))] for at in range(0, steps, STEPS_IN_BIN)]
@@ -65,7 +64,8 @@ def asked(requests: list[Request], servers: set[str], start: float, end: float) 
 
 def digest(lines: list[str], servers: set[str]) -> Record:
     """What Sheaf's processes have logged."""
-    requests, tasks, messages, span = [], [], [], None
+    requests, tasks, span = [], [], None
+    messages: list[Record] = []
     for line in lines:
         try:
             entry = json.loads(line)
@@ -84,11 +84,14 @@ def digest(lines: list[str], servers: set[str]) -> Record:
             tasks.append([round(at, 2), fields.get("worker"), round(fields["to_seconds"] - fields["from_seconds"], 2), fields["bytes"]])
         else:
             messages.append({"time": round(at, 2), "level": entry["level"], **fields})
+    if span:
+        # The benchmark's drivers make calls of their own, before and after.
+        tasks = [task for task in tasks if span["entered"] <= task[0] - task[2] and task[0] <= span["returned"]]
     events = Counter(message["event"] for message in messages if "event" in message)
     record: Record = {"span": span, "tasks": tasks, "events": events, "messages": messages}
     if requests:
         start, end = (span["entered"], span["returned"]) if span else (requests[0].start, requests[-1].start + requests[-1].seconds)
-        requests = [request for request in requests if start - 0.1 <= request.start <= end]
+        requests = [request for request in requests if start <= request.start <= end]
         record |= summarise(requests) | {"asked_from": start, "asked": asked(requests, servers, start, end)}
     return record
 
@@ -116,6 +119,6 @@ def write(record: Record, folder: Path, room: int) -> None:
     (folder / f"{record['label']}{SUFFIX}").write_bytes(packed)
 
 
-def read(path: Path) -> Record:
-    record: Record = json.loads(lzma.decompress(path.read_bytes()))
+def unpack(packed: bytes) -> Record:
+    record: Record = json.loads(lzma.decompress(packed))
     return record

@@ -9,7 +9,7 @@ from pathlib import Path
 from statistics import mean, median
 
 import record
-from counters import LINK, Machine
+from counters import LEAST_MB, LINK, Machine
 from samples import FLOWS, PARTS
 
 ROLES = ("node", "aggregator", "server", "catalog")
@@ -76,7 +76,14 @@ class Call:
             print(f"and {exchange:.3f} between nodes.")
         began, met, ended = min(self.all("began")), median(self.all("met")), max(self.all("ended"))
         print(f"Untimed: {met - began:.0f} s to meet, {self.start - met:.0f} s to prepare, and {ended - self.end:.0f} s afterwards.")
-        if events := sum((Counter(machine.fields["events"]) for machine in self.machines), Counter[str]()):
+        filled = {one.host: time - met for one in self.returns if (time := one.finished(met, self.start, "written"))}
+        if filled and self.verb != "bare":
+            slowest = (f"{host} {filled[host]:.0f} s" for host in sorted(filled, key=lambda host: -filled[host])[:LAST_SHOWN])
+            print(f"The median node filled its buffers in {median(filled.values()):.0f} s. The slowest took: {', '.join(slowest)}.")
+        events = sum((Counter(machine.fields["events"]) for machine in self.machines), Counter[str]())
+        # Most of these are the benchmark's own.
+        del events["commit"], events["load"]
+        if events:
             print("Events:", ", ".join(f"{count} `{name}`" for name, count in events.most_common()) + ".")
         for machine in self.machines:
             for time, fault in machine.fields["faults"]:
@@ -85,18 +92,19 @@ class Call:
                 if hosts := machine.fields.get(name):
                     print(f"**{name}** at the start: {' '.join(hosts)}.")
         if self.failed:
-            last_words = Counter(str(message.get("message"))[:300] for machine in self.failed for message in machine.fields["messages"][-1:])
+            last_words = Counter(str(last.get("message"))[:300] for machine in self.failed for last in machine.fields["messages"][-1:])
             print(f"**FAILED** on {len(self.failed)} machines:", *(f"\n- {count}: {text}" for text, count in last_words.most_common(5)))
 
     def print_phases(self) -> None:
-        def asks(pick: Callable[[list[float]], float], field: str, *names: str) -> Callable[[Machine], float | None]:
-            return lambda machine: pick(times) if (times := [kind[field] for kind in machine.kinds(*names)]) else None
+        def first_request(machine: Machine) -> float | None:
+            is_worker = machine.role == "aggregator" or "aggregator" not in self.roles
+            return min((kind["first"] for kind in machine.kinds()), default=None) if is_worker else None
 
         def on_disk(*names: str) -> Callable[[Machine], float | None]:
             return lambda machine: machine.finished(self.start, self.end, *names) if machine.role == "server" else None
 
-        phases = {
-            "plan: its first request for bulk data is sent": asks(min, "first"),
+        phases: dict[str, Callable[[Machine], float | None]] = {
+            "plan: its first request for bulk data is sent": first_request,
             "transfer: its link has carried all": self.moved.get,
             "seal: its disk has written all": on_disk("written"),
             "read-back: its disk has read all" if self.verb == "save" else "its disk has read all": on_disk("read"),
@@ -145,11 +153,12 @@ class Call:
         rows = []
         for role, machines in self.roles.items():
             moved = [machine.grown(self.start, self.end, *LINK) / 1000 for machine in machines]
+            per_gigabyte = 1 / sum(moved) if role != "catalog" and sum(moved) else math.nan
             costs = (sum(machine.grown(self.start, self.end, part) for machine in machines) / 100 for part in (*PARTS, "steal"))
             peaks = (max(machine.peak(self.start, self.end, name) for machine in machines) for name in ("memory", "links"))
             resent = round(median(machine.grown(self.start, self.end, "resent") for machine in machines))
             spread = f"{min(moved):.1f}, {median(moved):.1f}, {max(moved):.1f}"
-            rows.append([f"{role}s", spread, *(f"{cost / max(sum(moved), 1):.2f}" for cost in costs), resent, *peaks])
+            rows.append([f"{role}s", spread, *(f"{cost * per_gigabyte:.2f}".replace("nan", "") for cost in costs), resent, *peaks])
         head = ["whole call", "GB on a link: least, median, most", "processor s a GB: own code", "its system calls", "tunnel", "stolen"]
         show([*head, "segments resent", "most MB of memory", "most connections"], rows)
 
@@ -181,12 +190,14 @@ class Call:
         for machine in self.machines:
             for host, numbers in machine.fields.get("peers", {}).items():
                 sums[host] = [a + b for a, b in zip(sums[host], numbers, strict=True)]
+        # Nodes are known to each other by their addresses.
+        asked = {one: sums.get(one.host) or sums.get(one.fields.get("address", "")) for one in self.machines}
         for role, machines in self.roles.items():
-            waits = {machine: 1000 * sums[machine.host][2] / sums[machine.host][0] for machine in machines if machine.host in sums}
+            waits = {one: 1000 * numbers[2] / numbers[1] for one in machines if (numbers := asked[one]) and numbers[1] > LEAST_MB}
             if waits:
                 slowest = sorted(waits, key=lambda machine: -waits[machine])[:LAST_SHOWN]
                 named = (f"{one.host} {waits[one]:.0f} ({one.share(self.start, self.end, 'steal'):.0f}% stolen)" for one in slowest)
-                print(f"A request for bulk data takes the median {role} {median(waits.values()):.0f} ms, and the slowest {', '.join(named)}.")
+                print(f"Requests to the median {role} take {median(waits.values()):.0f} ms a MB. The slowest are {', '.join(named)}.")
 
     def print(self, limits: "list[Call]", step: int | None) -> None:
         self.print_head(limits)
@@ -221,8 +232,9 @@ def main() -> None:
     parser.add_argument("--print", choices=("tables", "reports", "profiles", "messages"), default="tables")
     options = parser.parse_args()
     lines: dict[str, dict[str, Machine]] = defaultdict(dict)
-    paths = (path for folder in options.folders for path in folder.rglob(f"*{record.SUFFIX}"))
-    for fields in map(record.read, paths):
+    # Each collection may have the earlier lines again.
+    packed = {path.read_bytes() for folder in options.folders for path in folder.rglob(f"*{record.SUFFIX}")}
+    for fields in sorted(map(record.unpack, packed), key=lambda fields: fields["host"]):
         lines[fields["label"]][fields["host"]] = Machine(fields)
     calls = sorted((Call(list(machines.values())) for machines in lines.values()), key=lambda call: call.start)
     for call in (call for call in calls if not options.only or call.label in options.only):
@@ -238,7 +250,8 @@ def main() -> None:
             case "messages":
                 logged = [(entry.get("time", call.end), one.host, entry) for one in call.machines for entry in one.fields["messages"]]
                 for time, host, entry in sorted(logged, key=lambda item: item[0]):
-                    print(call.label, f"{time - call.start:.1f}", host, *(f"{key}={value}" for key, value in entry.items() if key != "time"))
+                    words = (f"{key}={value}" for key, value in entry.items() if key != "time")
+                    print(call.label, f"{time - call.start:.1f}", host, *words)
 
 
 if __name__ == "__main__":
