@@ -153,7 +153,8 @@ class Call:
         rows = []
         for role, machines in self.roles.items():
             moved = [machine.grown(self.start, self.end, *LINK) / 1000 for machine in machines]
-            per_gigabyte = 1 / sum(moved) if role != "catalog" and sum(moved) else math.nan
+            total = sum(moved)
+            per_gigabyte = 1 / total if role != "catalog" and total > 0 else math.nan
             costs = (sum(machine.grown(self.start, self.end, part) for machine in machines) / 100 for part in (*PARTS, "steal"))
             peaks = (max(machine.peak(self.start, self.end, name) for machine in machines) for name in ("memory", "links"))
             resent = round(median(machine.grown(self.start, self.end, "resent") for machine in machines))
