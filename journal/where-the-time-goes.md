@@ -5,3 +5,87 @@
 With the whole's load on each machine, where does a save or a restart spend the time by which it exceeds `bare`: on busy machines, in a tail, or in waiting?
 One machine cannot say, since it has no links, one disk, and no slow members. The smallest cluster that has the whole's load on each machine, and groups of 16+2, is a sixteenth.
 The same run must show that every step of the whole can be run from a script, and how long each takes.
+
+## The answer
+
+**Each kind of call has another cause.** A save with aggregators in the job has no tail: its servers' cores are full. With separate aggregators it has a long tail behind two nodes.
+A restart on another grid mostly waits. No call failed, and no byte was wrong.
+
+This is **a sixteenth, and not the full size**: 32 two-core nodes of 16 ranks, 25 one-core servers and three etcd members. The load is 250 GB that do not compress, in 31 million pieces.
+These are **virtual machines**, whose network is tunnels that run on their own cores. Their speeds differ by two times, and the host withheld up to 59% of a node's time.
+Each line is **one run**, of 09a346f2 with the log of requests added, and **built without link-time optimisation** (the `quick` profile).
+Settings were the defaults but for `node_ports`. Buffers were mapped from files. Each restart was a new job on another grid, and checked every byte.
+[One command](../bench/yardsticks/machines/README.md#the-table) prints [the full tables](results/machines/sixteenth-09a346f2.md), from which these figures come.
+
+**The limit is 54.5 s.** That is `bare`, run first: with none of Sheaf's code, the nodes send the same bytes and their parity over TCP, and the servers write and sync them.
+It keeps the servers' cores 98% busy. Run again at the end it took 62.5 s, because of one slow node: 90% of the nodes had finished at 53.9 s.
+It sends the other way than a restart does, and charges nothing for the extra hop to a separate aggregator, whose links allow about twice its time.
+
+| | save, aggregators in the job | its restart | save, 16 separate aggregators, three faults | its restart, with all three out |
+| --- | --- | --- | --- | --- |
+| **seconds; times the limit** | **90.8; 1.67** | **215.6; 3.95** | **161.0; 2.95** | **345.9; 6.34** |
+| *Seconds until half, 90% and all had finished* | | | | |
+| plan | 0.5, 0.6, 0.7 | 0.3, 0.3, 0.3 | 0.6, 0.7, 0.8 | 0.6, 0.6, 0.6 |
+| transfer: nodes | 78.9, 80.9, 82.3 | 191.7, 206.0, 214.0 | 110.9, 146.8, 147.0 | 331.6, 340.4, 342.6 |
+| transfer: nodes with an aggregator | | | 123.8, 146.5, 146.7 | 335.8, 343.3, 344.4 |
+| transfer: servers | 81.0, 81.2, 81.2 | 203.4, 204.7, 204.9 | 144.1, 145.0, 145.1 | 338.0, 338.6, 338.7 |
+| seal: servers, with what was rebuilt | 81.1, 81.4, 81.5 | | 157.3, 158.8, 159.3 | |
+| read-back: servers | 87.4, 88.9, 90.7 | | 160.8, 160.9, 160.9 | |
+| commit, and all ranks return | 90.8 | 215.6 | 161.0 | 345.9 |
+| *The typical request, and the slowest 1%* | | | | |
+| a stripe's write or read, ms | 253; 1,149 | 48; 266 | 59; 266 | 42; 180 |
+| between nodes, ms | | 10; 62, of 0.5 MB | 323; 4,728, of 13 MB | 9; 53, of 0.5 MB |
+| a task, s | 19; 36 | 37; 97 | 8; 52 | 62; 121 |
+| *Percent of the time, up to the 90%* | *nodes; servers* | *nodes; servers* | *aggregators; servers* | *aggregators; servers* |
+| computing: Sheaf's own code | 7; 11 | 8; 4 | 9; 8 | 7; 3 |
+| sending and writing: its system calls | 5; 7 | 6; 4 | 6; 5 | 5; 3 |
+| sending: the tunnel's process | 9; 21 | 10; 11 | 14; 14 | 9; 8 |
+| the rest of the kernel, mostly for the tunnel | 7; 30 | 12; 8 | 12; 19 | 11; 6 |
+| stolen by the host | 9; 25 | 9; 8 | 10; 12 | 10; 6 |
+| waiting for its disk | 0; 1 | 0; 2 | 0; 2 | 0; 1 |
+| waiting for servers | **62**; | 0; | 1; | 0; |
+| waiting for nodes, or for both | 0; | **25**; | **30**; | **34**; |
+| waiting to be asked | 2; **5** | **29; 63** | 19; **41** | **24; 73** |
+| *Why the last were last* | slower machines, by 3 s | waiting for the last tasks | one slow node, and one that was asked late | waiting for the last tasks |
+
+The faults were an aggregator killed at 14 s, one paused at 24 s, and a server lost with its disk at 39 s. A separate aggregator took at most 178 MB of its 256.
+
+| two more lines | seconds |
+| --- | --- |
+| aggregators in the job, and a server lost with its disk at 46 s | 95.4, which is 4.6 more. It was not read back by a restart |
+| 32 GB; a power cut of all 60 machines within 3.3 s of the save's success; its restart | 13.3 and 27.3. The cut dropped an unsynced file on every machine, and the cluster needed no recovery |
+
+## What to do about each
+
+**The save in the job: give the servers less to do.** Its 36 s over the limit are, about:
+
+| seconds | |
+| ---: | --- |
+| 17 | A server's core takes 6.3 s for each GB, and 4.8 with `bare`. Sheaf's own code has 0.85 s of the difference, and what a machine uses brings a third as much again in stolen time. In a profile, copying has 5.7% of the core, the cipher 5.0, and checksums 1.8 |
+| 6 | Stripes that are sent twice: 1.216 bytes for each saved, where 1.125 are needed. With no fault, 17,836 of 293,331 writes were given up, and there were 17,642 probes |
+| 5 | Servers are idle, above all in the first seconds |
+| 8 | The seal and the read-back, which begin only at the end. They take a server under 2 s of its core, and its disk is 90% idle until then |
+
+**The save with separate aggregators: spread the slow nodes' work.** Servers take 3.3 GB/s at first, 2.2 until 105 s, and 0.25 from 120 to 147 s. Then come 7 s of read-back, and only after that 6 s of rebuilding.
+Two nodes make the tail. One lost 58% of its time to the host, and could send only 67 MB/s. It was hardly asked in the first 15 s, and it also served tasks that raced each other, which cannot help when their source is the limit.
+The other was asked for little from 45 to 90 s, and then sent 135 MB/s until the end. Their last tasks had over 1 GB each.
+
+**The restarts: change how they coordinate.** Each has two rounds, and each round ends with 30 to 45 s in which little moves. The table's marks at 90% miss the first of these tails: it shows in the shares for each 15 s.
+Even in the steady parts the nodes are over a third idle, and over 95% of the bytes pass between nodes. A node pays about 7 processor seconds for each GB on its link, stolen time included, so it cannot afford that.
+
+## What only the whole will show
+
+- **The slowest of 512 nodes.** A node's bytes can leave only through its own cores. The slowest here would need 117 s for them, while it was that slow. Which nodes are slow changes within minutes.
+  One made the second `bare` 15% longer than its 90% mark. So quote both of `bare`'s times at full size.
+- **Disks that stall.** A node fills its buffers in 15 s, but in two of five lines one node took 40 or 64 s. The latter's disk stood still for 50 s. That is not timed. A stall during a call would be, since a node reads about a third of its mapped buffers from disk.
+
+## How it is measured, and what we got wrong
+
+Phases and shares come from the system's counters, so that they outlive any rewrite of the data path. Only the times of requests needed new code: one line of log from `Link::exchange`, through which every request passes.
+A histogram in the metrics would cost less, but jobs serve no metrics, and it could not say what an idle node had under way. The log's cost was not measured by itself. `tracing` has no entry of 0.25% in any profile.
+The sampler takes about 1% of a server's core, in `bare` too.
+
+The verdict on each of the last machines is a rule of thumb, and its figures are beside it. It calls a node "waiting" that is 78% busy and twice as slow as the median.
+
+**Why a second `bare` once failed on most senders.** That run's logs are gone, so this is inferred. A server's disk has 24 GB free, and 13 GB beside a checkpoint. `bare` gives the fastest server 14 to 16 GB.
+A sink ended at any failed write, and so did every sender that had it among its 18 of 25. Now a line removes the checkpoint first, and a failure ends only one connection, whose bytes are reported as unconfirmed.

@@ -32,6 +32,26 @@ fn every_pattern_is_saved_in_whole_stripes_and_read_by_a_job_of_another_size() {
 }
 
 #[test]
+fn a_save_by_itself_is_read_by_a_later_job_whose_requests_can_be_logged() {
+    let rig = Rig::new();
+    let load = format!("bench --bytes 3MB {SMALL}");
+    let saved = rig.json(&format!("{load} --save-only"));
+    assert_eq!(Vec::from_iter(calls(&saved).iter().map(|call| &call["kind"])), ["save", "save"]);
+
+    let mut restart = rig.sheaf(&format!("{load} --read-only"));
+    restart.env("SHEAF_LOG", "sheaf_requests=trace").env("SHEAF_LOG_FORMAT", "json");
+    let output = restart.output().unwrap();
+    assert!(output.status.success());
+    let log = String::from_utf8(output.stderr).unwrap();
+    let mut lines = log.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+    let is_read = |line: &Value| line["fields"]["request"] == "server::Read";
+    let read = lines.find(|line| is_read(line) && line["fields"]["answered"] == true).unwrap();
+    let fields = &read["fields"];
+    assert!(fields["to"].is_string() && fields["bytes"].as_u64() > Some(0), "{read}");
+    assert!(fields["seconds"].as_f64() > Some(0.0), "{read}");
+}
+
+#[test]
 fn a_wrong_byte_fails_the_command() {
     let rig = Rig::new();
     let load = format!("bench --bytes 3MB {SMALL} --update 10");

@@ -43,3 +43,6 @@ The last two come from samples five seconds apart, which lack one server.
 `rehearsal-0.3.jsonl` has the unedited reports of [rehearsal.md](../../rehearsal.md), whose table gives each line's commit and settings.
 `rehearsal-0.3-busy.txt` is what `samples.py` printed for the same runs. Its labels `old-job`, `gather`, `sep-faults`, `after-cut`, `job-lost`, `gather-lost` and `ranges` are lines 1 to 7.
 `sep-healthy` and `job-healthy` were ended on purpose before their restarts, and the lines about their exit status are left out.
+
+`sixteenth-09a346f2.jsonl` has the unedited reports of [where-the-time-goes.md](../../where-the-time-goes.md), in the order in which they ran.
+`sixteenth-09a346f2.md` is what `table.py --step 15` printed for them, and `sixteenth-09a346f2-profiles.txt` has four profiles of 5 s. In those two, only the names of machines and of the tunnel were changed.
