@@ -94,6 +94,9 @@ fn play(site: &Site, process: Process, metrics: Option<String>) -> Result<()> {
     // A server reads the whole catalog on any of its threads, and has no room for one in each.
     sys::return_freed_memory(if process.role == Role::Server { 1 } else { 4 });
     let runtime = Runtime::new(site, threads(process.role, &site.cluster))?;
+    if process.role == Role::Server {
+        runtime.keep_blocking_threads();
+    }
     tracing::info!(pid = process::id(), "starting {process} of cluster {}", site.cluster.id);
     if let Some(address) = metrics.or_else(|| variables::text(&environment, "SHEAF_METRICS")) {
         runtime.block_on(metrics::start(&runtime.host(), site, process, &address))?;

@@ -119,6 +119,36 @@ pub fn carry_on(checksum: u32, more: &[u8]) -> u32 {
     digest.finalize() as u32
 }
 
+/// The [`checksum`] of some bytes as far as the end of each block, of which the last may be short.
+pub struct RunningSums {
+    block: usize,
+    length: usize,
+    sums: Vec<u32>,
+}
+
+impl RunningSums {
+    /// Those of no bytes yet. A `block` has at least one byte.
+    pub fn every(block: usize) -> Self {
+        Self { block, length: 0, sums: Vec::new() }
+    }
+
+    /// Takes in the next `bytes`, wherever they begin and end.
+    pub fn add(&mut self, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            let (filled, before) = (self.length % self.block, self.sums.last().copied());
+            let (next, rest) = bytes.split_at(bytes.len().min(self.block - filled));
+            self.sums.truncate(self.length / self.block);
+            self.sums.push(carry_on(before.unwrap_or(0), next));
+            (self.length, bytes) = (self.length + next.len(), rest);
+        }
+    }
+
+    /// How many bytes it has taken in, and the sums.
+    pub fn finish(self) -> (usize, Vec<u32>) {
+        (self.length, self.sums)
+    }
+}
+
 /// Scrambles `value`, for choices that should look random and yet repeat.
 pub fn scramble(value: u64) -> u64 {
     let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);

@@ -39,7 +39,9 @@ pub use link::{Answer, Incoming, KeepAlive, Link, LinkError, Router, Service, se
 pub use mount::Mount;
 pub use own_memory::{is_static, stack_left};
 pub use peer::Peer;
-pub use pipe::{Address, Bulk, Frame, Listener, MAX_BULK, MAX_HEAD, Pipe, Receiver, Sender};
+pub use pipe::{
+    Address, Bulk, Frame, Listener, MAX_BULK, MAX_HEAD, Pipe, Receiver, Sender, Unchecked,
+};
 pub use shared::{SharedMemory, after_unsharing, before_sharing};
 pub use standard_descriptors::{above_standard, occupy_standard_descriptors};
 pub use watched::Watched;

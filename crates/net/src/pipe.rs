@@ -8,6 +8,7 @@ use std::{fmt, io};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use sheaf_core::codec::RunningSums;
 
 use crate::Buffer;
 
@@ -78,6 +79,14 @@ impl Frame {
     }
 }
 
+/// The checksums of bulk data that has been received. It is intact only if they agree.
+pub struct Unchecked {
+    /// Its sender's CRC-32C.
+    pub sent: u32,
+    /// Those of the bytes in the receiver's buffer, which were taken while those were in the cache.
+    pub found: RunningSums,
+}
+
 /// A connection to a process that holds the cluster's key. Dropping both halves closes it.
 pub struct Pipe {
     /// The half that sends.
@@ -104,10 +113,17 @@ pub trait Receiver: Send {
     /// That frame's bulk, intact. Must be called next, with that length, unless it is zero.
     async fn bulk(&mut self, into: &mut [u8]) -> io::Result<()>;
 
-    /// As [`Self::bulk`], but if this gives a CRC-32C, the bulk is intact only if it has that.
-    async fn unchecked_bulk(&mut self, into: &mut [u8]) -> io::Result<Option<u32>> {
+    /// As [`Self::bulk`], but if this gives checksums, the caller must compare them.
+    async fn unchecked_bulk(
+        &mut self,
+        into: &mut [u8],
+        _block: usize,
+    ) -> io::Result<Option<Unchecked>> {
         self.bulk(into).await.map(|()| None)
     }
+
+    /// Lets bytes that have arrived go unnoticed for this long, while more are sure to follow.
+    fn allow_unread_for(&mut self, _patience: Duration) {}
 
     /// In place of [`Self::bulk`], passes over that frame's bulk without holding it.
     async fn skip_bulk(&mut self) -> io::Result<()>;

@@ -1,7 +1,7 @@
 //! Writing stripes into open objects.
 //!
 //! A stripe is always written whole, from its start, so that its checksums are made in one pass.
-//! The same pass shows whether it was damaged on the way.
+//! The link makes that pass as the bytes arrive, and it also shows whether it was damaged on the way.
 //! A write that supplies less than that pays for reading the rest. The fence is checked once more
 //! just before each stripe is written, however long the write has queued or an earlier call has hung.
 //!
@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use sheaf_core::codec::checksum;
+use sheaf_core::codec::{RunningSums, checksum};
 use sheaf_core::message::server::{ServerError, Write};
 use sheaf_core::{Boot, ByteRange, ObjectId};
 use sheaf_net::{Buffer, Incoming, Permit, Step};
@@ -72,9 +72,10 @@ impl Server {
         Incoming { request: write, bulk, unchecked, link }: Incoming<Write>,
     ) -> Result<Boot, ServerError> {
         let _place = self.enter()?;
-        let cuts = split(self.geometry, write.offset, bulk.clone())
+        let (sent, found) = unchecked.map(|sums| (sums.sent, sums.found)).unzip();
+        let cuts = split(self.geometry, write.offset, bulk.clone(), found)
             .ok_or_else(|| ServerError::Failed("the write is too long, or too far out".into()))?;
-        if unchecked.is_some_and(|sent| sent != checksum_of(&bulk, &cuts)) {
+        if sent.is_some_and(|sent| sent != checksum_of(&bulk, &cuts)) {
             let why = "a write's bulk data was damaged on the way";
             tracing::warn!("{why}, so its link is closed");
             // The writer must take this for a fault of the network, and not of this server.
@@ -238,8 +239,13 @@ fn checksum_of(bulk: &[u8], cuts: &[Cut]) -> u32 {
     }
 }
 
-/// Cuts a write where it crosses into the next stripe.
-fn split(geometry: Geometry, mut offset: u64, mut bulk: Bytes) -> Option<Vec<Cut>> {
+/// Cuts a write where it crosses into the next stripe. If it does not, the `sums` of its link serve.
+fn split(
+    geometry: Geometry,
+    mut offset: u64,
+    mut bulk: Bytes,
+    mut sums: Option<RunningSums>,
+) -> Option<Vec<Cut>> {
     if bulk.len() as u64 > geometry.stripe {
         return None;
     }
@@ -248,7 +254,11 @@ fn split(geometry: Geometry, mut offset: u64, mut bulk: Bytes) -> Option<Vec<Cut
         let (slot, start) = geometry.locate(offset)?;
         let length = (geometry.stripe - start).min(bulk.len() as u64);
         let bytes = bulk.split_to(length as usize);
-        cuts.push(Cut { slot, start, checksums: Checksums::of(&bytes, geometry), bytes });
+        let checksums = match sums.take() {
+            Some(sums) if bulk.is_empty() => Checksums::summed(sums),
+            _ => Checksums::of(&bytes, geometry),
+        };
+        cuts.push(Cut { slot, start, checksums, bytes });
         offset += length;
     }
     Some(cuts)

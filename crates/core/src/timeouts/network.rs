@@ -15,8 +15,11 @@ pub fn link_silence(cluster: &Cluster) -> Duration {
 pub const LINK_DRAIN: Duration = Duration::from_secs(1);
 
 /// How long part of a frame's bulk data may lie in a socket, while its reader sleeps until the rest has come.
-/// It is far less than any link's tick, and long enough for a stripe at 50 MB/s.
-pub const UNREAD_BULK: Duration = Duration::from_millis(20);
+/// A link that may hear nothing for `limit` then still hears something in each tick. It is no shorter, since a
+/// server that many share takes in each stripe over hundreds of milliseconds, and pays for each waking.
+pub fn unread_bulk(limit: Duration) -> Duration {
+    link_tick(limit) / 2
+}
 
 /// How often a link that may hear nothing for `limit` looks whether it has heard anything, and
 /// sends a ping. The link may close up to one tick before its limit, or one tick after it.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use sheaf_core::codec::carry_on;
+use sheaf_core::codec::{RunningSums, carry_on};
 use sheaf_core::{Boot, ByteRange, ObjectId};
 
 use super::{Unreadable, record};
@@ -63,11 +63,15 @@ pub struct Checksums {
 impl Checksums {
     /// The checksums of `stripe`.
     pub fn of(stripe: &[u8], geometry: Geometry) -> Self {
-        let running = stripe.chunks(geometry.block as usize).scan(0, |checksum, block| {
-            *checksum = carry_on(*checksum, block);
-            Some(*checksum)
-        });
-        Self { length: stripe.len() as u64, running: running.collect() }
+        let mut sums = RunningSums::every(geometry.block as usize);
+        sums.add(stripe);
+        Self::summed(sums)
+    }
+
+    /// The checksums of a stripe that has been summed already, in the blocks of its geometry.
+    pub fn summed(sums: RunningSums) -> Self {
+        let (length, running) = sums.finish();
+        Self { length: length as u64, running }
     }
 
     /// Bytes in the stripe.

@@ -31,6 +31,7 @@ use parking_lot::Mutex;
 use sheaf_core::codec::{Malformed, decode, encode};
 use sheaf_core::memory::NoMemory;
 use sheaf_core::message::Request;
+use sheaf_core::timeouts;
 use tokio::sync::{Notify, oneshot};
 
 use self::label::Label;
@@ -151,7 +152,8 @@ impl Link {
             why_closed: Watched::default(),
             dialled: OnceLock::new(),
         }));
-        let Pipe { sender, receiver, progress } = pipe;
+        let Pipe { sender, mut receiver, progress } = pipe;
+        receiver.allow_unread_for(timeouts::unread_bulk(silence));
         link.drive(link.clone().send_all(sender));
         link.drive(link.clone().receive_all(receiver, progress.clone(), service));
         link.drive(link.clone().watch_for_silence(progress, silence));

@@ -17,7 +17,7 @@ use sheaf_core::memory::NoMemory;
 
 use super::service::Answering;
 use super::{Label, Link, LinkError, unless_it_panics};
-use crate::{Buffer, MAX_HEAD, Receiver, Service};
+use crate::{Buffer, MAX_HEAD, Receiver, Service, Unchecked};
 
 /// The most requests that one link may have unanswered. No honest peer comes near it.
 const MAX_UNANSWERED: usize = 1 << 14;
@@ -49,9 +49,9 @@ impl Link {
                     self.fail_for_lack_of_memory(label, length);
                     continue;
                 };
-                match label {
-                    Label::Request { kind, .. } if service.checks_itself == Some(kind) => {
-                        unchecked = receiver.unchecked_bulk(&mut buffer).await?;
+                match (label, service.checks_itself) {
+                    (Label::Request { kind, .. }, Some((wanted, block))) if kind == wanted => {
+                        unchecked = receiver.unchecked_bulk(&mut buffer, block).await?;
                     }
                     _ => receiver.bulk(&mut buffer).await?,
                 }
@@ -131,7 +131,7 @@ impl Link {
         label: Label,
         head: Vec<u8>,
         bulk: Bytes,
-        unchecked: Option<u32>,
+        unchecked: Option<Unchecked>,
         service: &Service,
     ) -> Result<(), Malformed> {
         match label {

@@ -15,7 +15,7 @@ use sheaf_core::codec::{Malformed, decode, encode};
 use sheaf_core::message::{Identify, Request};
 
 use super::Link;
-use crate::{Arena, Budget, Frame, Host, Listener, Permit};
+use crate::{Arena, Budget, Frame, Host, Listener, Permit, Unchecked};
 
 /// A request that has arrived.
 ///
@@ -25,8 +25,8 @@ pub struct Incoming<R> {
     pub request: R,
     /// The bulk data that came with it.
     pub bulk: Bytes,
-    /// The CRC-32C that `bulk` must have, if that is [left to the handler](Router::checking) to check.
-    pub unchecked: Option<u32>,
+    /// The checksums of `bulk`, if they are [left to the handler](Router::checking) to compare.
+    pub unchecked: Option<Unchecked>,
     /// Who asks.
     pub link: Link,
 }
@@ -57,8 +57,9 @@ impl<T> From<T> for Answer<T> {
 }
 
 pub(crate) type Answering = BoxFuture<'static, (Frame, Option<Permit>)>;
-type Handler =
-    Arc<dyn Fn(&[u8], Bytes, Option<u32>, Link) -> Result<Answering, Malformed> + Send + Sync>;
+type Handler = Arc<
+    dyn Fn(&[u8], Bytes, Option<Unchecked>, Link) -> Result<Answering, Malformed> + Send + Sync,
+>;
 
 /// The requests that a process answers. The default answers none.
 #[derive(Clone, Default)]
@@ -70,8 +71,8 @@ pub struct Service {
     pub(crate) arena: Option<(u8, Arena)>,
     /// The bulk data of this kind of request waits for this budget instead.
     pub(crate) admission_apart: Option<(u8, Budget)>,
-    /// The kind of request whose handler checks its bulk data.
-    pub(crate) checks_itself: Option<u8>,
+    /// The kind of request whose handler checks its bulk data, and the blocks in which that is summed.
+    pub(crate) checks_itself: Option<(u8, usize)>,
 }
 
 impl Service {
@@ -80,7 +81,7 @@ impl Service {
         kind: u8,
         request: &[u8],
         bulk: Bytes,
-        unchecked: Option<u32>,
+        unchecked: Option<Unchecked>,
         link: Link,
     ) -> Result<Answering, Malformed> {
         self.handlers.get(&kind).ok_or(Malformed("kind of request"))?(
@@ -96,7 +97,7 @@ pub struct Router<S> {
     admission: Option<Budget>,
     arena: Option<(u8, Arena)>,
     admission_apart: Option<(u8, Budget)>,
-    checks_itself: Option<u8>,
+    checks_itself: Option<(u8, usize)>,
 }
 
 impl<S: Send + Sync + 'static> Router<S> {
@@ -166,10 +167,10 @@ impl<S: Send + Sync + 'static> Router<S> {
         Self { admission_apart: Some((R::KIND, budget)), ..self }
     }
 
-    /// Leaves the bulk data of one kind of request to its handler to check, which sums it anyway.
-    /// If the data does not match [`Incoming::unchecked`], the handler must close the link.
-    pub fn checking<R: Request>(self) -> Self {
-        Self { checks_itself: Some(R::KIND), ..self }
+    /// Leaves the bulk data of one kind of request to its handler to check, which needs a sum for each `block`.
+    /// If the data does not match [`Unchecked::sent`], the handler must close the link.
+    pub fn checking<R: Request>(self, block: usize) -> Self {
+        Self { checks_itself: Some((R::KIND, block)), ..self }
     }
 
     /// The service.

@@ -1,4 +1,4 @@
-//! Threads for blocking work, in a process that has a limit on its memory.
+//! Threads for blocking work, in a storage server, or in a process that has a limit on its memory.
 //!
 //! tokio starts a thread whenever none is idle, and cannot be told not to. Near the limit the stacks
 //! would use up the [headroom](crate::headroom), and a thread that then gets no heap aborts the

@@ -41,7 +41,7 @@ pub use frame::Protection;
 pub use keys::Keys;
 pub use location::{CLUSTER_FILE, Location, cluster_file};
 pub use path_meaning::{PathMeaning, if_visible, names_in};
-pub use reader::{Decrypt, FrameReader};
+pub use reader::{ByteSource, Decrypt, FrameReader};
 pub use runtime::Runtime;
 pub use sealing::{BulkCipher, BulkKey, UnsentBulk};
 pub use signals::{GuestStderr, block_signals};

@@ -87,6 +87,8 @@ struct RuntimeState {
     frugal: Arc<FrugalThreads>,
     /// Whether tokio has ever failed to start a thread for blocking work. It is not asked again.
     has_lacked_threads: AtomicBool,
+    /// See [`Runtime::keep_blocking_threads`].
+    keeps_threads: AtomicBool,
 }
 
 impl Runtime {
@@ -123,12 +125,19 @@ impl Runtime {
             abandonable: Mutex::new(None),
             frugal: Arc::default(),
             has_lacked_threads: AtomicBool::new(false),
+            keeps_threads: AtomicBool::new(false),
         };
         Self { threads: Some(threads), shared: Arc::new(shared) }
     }
 
     fn threads(&self) -> &Threads {
         self.threads.as_ref().expect("the runtime has not been dropped")
+    }
+
+    /// Has blocking work done by threads that stay, for a process that hands over some for each stripe.
+    /// tokio wakes its threads under a lock that they need at once, which on one core costs two more switches.
+    pub fn keep_blocking_threads(&self) {
+        self.shared.keeps_threads.store(true, Relaxed);
     }
 
     /// The machine. Any thread may use it.
@@ -346,7 +355,10 @@ impl Machine for Os {
         if BLOCKS_IN_PLACE.get() {
             return work();
         }
-        let left = match has_limit() || self.shared.has_lacked_threads.load(Relaxed) {
+        let RuntimeState { keeps_threads, has_lacked_threads, .. } = &*self.shared;
+        let is_frugal =
+            keeps_threads.load(Relaxed) || has_lacked_threads.load(Relaxed) || has_limit();
+        let left = match is_frugal {
             true => self.offer_to_frugal(work),
             false => self.offer_to_tokio(work),
         };

@@ -19,7 +19,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, ReadBuf};
 
 use super::wake_mark::WakeMark;
-use super::{address, descriptors, sys, unmapped};
+use super::{ByteSource, address, descriptors, sys, unmapped};
 use crate::{Address, above_standard};
 
 /// Room for all the parcels that a rank may have on their way.
@@ -196,6 +196,12 @@ impl Stream {
         if self.is_tcp {
             counter.fetch_add(bytes as u64, Relaxed);
         }
+    }
+}
+
+impl ByteSource for Stream {
+    fn allow_unread_for(&mut self, patience: Duration) {
+        self.wake_mark.patience = patience;
     }
 }
 

@@ -6,8 +6,8 @@
 use std::io;
 use std::pin::Pin;
 use std::task::Context;
+use std::time::Duration;
 
-use sheaf_core::timeouts;
 use socket2::Socket;
 use tokio::time::{Sleep, sleep};
 
@@ -23,13 +23,15 @@ const ANY: usize = 1;
 /// The mark of one socket, which has one reader.
 pub struct WakeMark {
     bytes: usize,
+    /// How long a long read waits for all its bytes, before it takes what there is.
+    pub patience: Duration,
     /// Runs while a long read waits.
     timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl WakeMark {
     pub fn new() -> Self {
-        Self { bytes: ANY, timer: None }
+        Self { bytes: ANY, patience: Duration::ZERO, timer: None }
     }
 
     /// Must be called before each wait for `wanted` bytes. A mark that was left high would hide a short frame.
@@ -51,7 +53,7 @@ impl WakeMark {
 
     /// On a slow network the link must still see bytes arrive, or it would close for silence.
     fn has_waited_too_long(&mut self, context: &mut Context) -> bool {
-        let timer = self.timer.get_or_insert_with(|| Box::pin(sleep(timeouts::UNREAD_BULK)));
+        let timer = self.timer.get_or_insert_with(|| Box::pin(sleep(self.patience)));
         timer.as_mut().poll(context).is_ready()
     }
 }

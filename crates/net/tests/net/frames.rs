@@ -14,7 +14,7 @@ use sheaf_net::os::{BulkCipher, BulkKey, Decrypt, FrameReader, Protection, traff
 use sheaf_net::{Frame, MAX_BULK, MAX_HEAD, Receiver};
 
 use crate::relay::relay;
-use crate::rig::{Rig, every_transport, frame, loopback, noise, pass, protocol, receive};
+use crate::rig::{FOR_EVER, Rig, every_transport, frame, loopback, noise, pass, protocol, receive};
 
 #[test]
 fn frames_of_every_size_arrive_intact_in_both_directions() {
@@ -222,6 +222,7 @@ fn a_short_frame_wakes_a_reader_that_has_waited_for_long_bulk() {
     let rig = Rig::new("");
     rig.run(async {
         let (mut near, mut far) = rig.pipes(&loopback()).await;
+        far.receiver.allow_unread_for(2 * FOR_EVER);
         for bulk in [100 << 10, 0, 1 << 20, 1, MAX_BULK, 0] {
             let send = async {
                 // So that the reader is asleep by then.
@@ -233,4 +234,25 @@ fn a_short_frame_wakes_a_reader_that_has_waited_for_long_bulk() {
             assert_eq!(received.unwrap().1.len(), bulk);
         }
     });
+}
+
+#[test]
+fn bulk_that_is_left_to_be_checked_comes_with_the_sum_at_the_end_of_each_block() {
+    for settings in ["", "trust_network = true"] {
+        let rig = Rig::new(settings);
+        let (mut near, mut far) = rig.run(rig.pipes(&loopback()));
+        for (length, block) in [(1, 16), (70_000, 4096), (1 << 20, 65_536), (1_500_001, 20_480)] {
+            let (frame, mut into) = (frame(0, length), vec![0; length]);
+            let receive = async {
+                far.receiver.head().await?;
+                far.receiver.unchecked_bulk(&mut into, block).await
+            };
+            let both = async { tokio::try_join!(near.sender.send(vec![frame]), receive) };
+            let unchecked = rig.run(both).unwrap().1.unwrap();
+            let up_to = |start: usize| checksum(&into[..length.min(start + block)]);
+            let expected = (0..length).step_by(block).map(up_to).collect();
+            assert_eq!(unchecked.found.finish(), (length, expected));
+            assert_eq!(unchecked.sent, checksum(&noise(2, length)));
+        }
+    }
 }

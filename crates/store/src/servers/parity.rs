@@ -12,8 +12,9 @@ use sheaf_core::image::{Group, Stripe};
 use sheaf_core::memory::NoMemory;
 use sheaf_net::Buffer;
 
-/// Small enough for a block of one stripe, of P and of Q to stay in the first-level cache.
-const BLOCK: usize = 8 << 10;
+/// Small enough for a block of one stripe, of P and of Q to stay in the second-level cache. The CRC reads
+/// a block as four streams, and in a smaller one each ends before the processor has begun to fetch ahead.
+const BLOCK: usize = 32 << 10;
 
 /// How much of a stripe is filled before it is summed. That stays in the second-level cache.
 const STRETCH: usize = 128 << 10;
