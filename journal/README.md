@@ -183,3 +183,4 @@ Older entries use words that the code has since dropped:
 | [long-saves-trial](long-saves-trial.md) | Paced saves of two minutes on tight disks, with each fault |
 | [recorded-checks](recorded-checks.md) | What the recorded check found, before and after those fixes |
 | [rows-outside-the-check](rows-outside-the-check.md) | The tests of the promises that it does not reach, other projects' tests, and chaos |
+| [no-phases](no-phases.md) | Reading a save back while it is written, and carrying it on across a server's restart |

@@ -1,17 +1,14 @@
 //! Removing an export's unfinished files when a signal ends it.
 
 use std::path::PathBuf;
-use std::sync::mpsc;
 use std::time::Duration;
-use std::{fs, io, mem, thread};
+use std::{fs, io, mem};
 
 use parking_lot::Mutex;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use signal_hook::iterator::Signals;
-use signal_hook::low_level::emulate_default_handler;
 use tempfile::NamedTempFile;
 
-use crate::sys::is_ignored;
+use crate::ending::before_ending;
 
 /// A file system that hangs must not keep a signal from ending the process.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -21,21 +18,7 @@ static DRAFTS: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
 
 /// From now on, a signal that ends the process first removes what [`make_draft`] has made.
 pub fn watch() -> io::Result<()> {
-    let mut signals =
-        Signals::new([SIGHUP, SIGINT, SIGTERM].into_iter().filter(|signal| !is_ignored(*signal)))?;
-    let end_on_signal = move || {
-        let Some(signal) = signals.forever().next() else { return };
-        let (done, ended) = mpsc::channel();
-        let remove = move || {
-            remove_drafts();
-            done.send(()).ok();
-        };
-        if thread::Builder::new().spawn(remove).is_ok() {
-            ended.recv_timeout(PATIENCE).ok();
-        }
-        emulate_default_handler(signal).ok();
-    };
-    thread::Builder::new().spawn(end_on_signal).map(drop)
+    before_ending(&[SIGHUP, SIGINT, SIGTERM], PATIENCE, remove_drafts)
 }
 
 /// Has `make` make a file that a signal is to remove.

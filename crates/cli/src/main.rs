@@ -10,6 +10,7 @@ mod copy;
 mod demo;
 mod diff;
 mod digest;
+mod ending;
 mod export;
 mod export_signals;
 mod export_target;

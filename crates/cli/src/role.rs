@@ -1,13 +1,14 @@
 //! `sheaf server`, `sheaf aggregator` and `sheaf catalog`: one process of a cluster.
 //!
-//! A role never stops of its own accord, and has no orderly way to: a signal simply ends it.
+//! A role never stops of its own accord, and any signal may end it. On SIGTERM a server first syncs what it has.
 
 use std::convert::Infallible;
 use std::num::NonZero;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::{panic, process, thread};
 
 use anyhow::{Context, Result, bail};
+use futures::channel::oneshot;
 use futures::future::{Either, select, try_join};
 use sheaf_catalog::Ledger;
 use sheaf_coordinator::{Maintenance, StoreClient};
@@ -18,7 +19,9 @@ use sheaf_net::Host;
 use sheaf_net::os::variables::{self, environment};
 use sheaf_net::os::{Runtime, Site};
 use sheaf_server::{OsDisk, Server, Sharing};
+use signal_hook::consts::SIGTERM;
 
+use crate::ending::before_ending;
 use crate::{metrics, own_host, sys};
 
 #[derive(clap::Args)]
@@ -135,8 +138,17 @@ async fn serve_storage(host: &Host, site: &Site, process: Process) -> Result<Inf
     // Beside the serving, since hundreds of names may take long to look up.
     let file = site.cluster.clone();
     let check = host.blocking(move || own_host::require_one_domain(&file, id));
-    let listen = async { Ok(sheaf_server::listen(server, &rebuilding).await?) };
-    try_join(check, listen).await.map(|((), never)| never)
+    let listen = async { Ok(sheaf_server::listen(server.clone(), &rebuilding).await?) };
+    let ((tell, told), (done, wound_down)) = (oneshot::channel(), mpsc::channel());
+    let wind_down = move || _ = tell.send(()).map(|()| wound_down.recv());
+    before_ending(&[SIGTERM], timeouts::winding_down(&site.cluster), wind_down)?;
+    tokio::select! {
+        biased;
+        ended = try_join(check, listen) => return ended.map(|((), never)| never),
+        Ok(()) = told => server.wind_down().await,
+    }
+    done.send(()).ok();
+    std::future::pending().await
 }
 
 /// The catalog may start later than this server, so it is asked until it answers.

@@ -106,15 +106,17 @@ impl Attempt<'_> {
                     let lacking = self.seal(&mut round, &parts).await;
                     Ok(lacking.map_or_else(Event::from, Event::Sealed))
                 }
-                // The round has failed already, and would wait for a server that is only restarting.
-                Action::Confirm(_)
-                    if round.findings.has_failed && round.findings.has_seen_restart =>
+                // The round has failed already. It would wait for a server that is only restarting, or ask again
+                // about what has just been sealed. The servers go on reading that during the rebuild.
+                Action::Confirm(parts)
+                    if round.findings.has_failed
+                        && (round.findings.has_seen_restart || self.has_written_all(&parts)) =>
                 {
-                    Ok(self.confirmed_but_for(UnconfirmedParts::new(), &findings))
+                    Ok(self.confirmed_but_for(UnconfirmedParts::new(), &mut findings))
                 }
                 Action::Confirm(parts) => {
                     match self.confirm(&mut round, &parts, &mut found_intact).await {
-                        Ok(lacking) => Ok(self.confirmed_but_for(lacking, &findings)),
+                        Ok(lacking) => Ok(self.confirmed_but_for(lacking, &mut findings)),
                         Err(overtaken) => Ok(overtaken.into()),
                     }
                 }
@@ -124,7 +126,7 @@ impl Attempt<'_> {
                     is_failure_noted = true;
                     events::rebuilding(self.id, lost.len(), reason);
                     let rebuild_began = self.context.host.now();
-                    let results = self.rebuild(machine, lost, saves).await;
+                    let results = self.rebuild_unless_back(&mut round, lost).await;
                     if let Some((server, _)) = lost.first() {
                         let took = self.context.host.now().saturating_sub(rebuild_began);
                         self.report.note_late_server(*server, took);
@@ -215,6 +217,10 @@ impl Attempt<'_> {
         Ok(lacking)
     }
 
+    fn has_written_all(&self, parts: &[&Part]) -> bool {
+        parts.iter().all(|part| part.object.attempt == self.id)
+    }
+
     /// Whether `part` must be read before the commit. An old one may have rotted, and a disk may spoil a
     /// new one and still sync it. Either would use up the loss that the checkpoint is to survive.
     fn must_read(&self, part: &Part) -> bool {
@@ -243,8 +249,7 @@ impl Attempt<'_> {
         let mut lacking = UnconfirmedParts::new();
         // Reading may take minutes, for which a save that lacks servers must not wait. While servers restart,
         // asking first would only wait for one more of them. Nor is it needed after a seal of all the parts.
-        let has_just_sealed =
-            !round.findings.has_failed && parts.iter().all(|part| part.object.attempt == self.id);
+        let has_just_sealed = !round.findings.has_failed && self.has_written_all(parts);
         let confirms_first =
             unread.is_empty() || !(round.findings.has_seen_restart || has_just_sealed);
         if confirms_first {
@@ -305,10 +310,10 @@ impl Attempt<'_> {
         parts: &[&Part],
         found_intact: &mut BTreeSet<Part>,
     ) -> Result<UnconfirmedParts, Overtaken> {
-        let servers = &self.context.servers;
+        let (servers, attempt) = (&self.context.servers, self.id);
         let found_intact = &Mutex::new(found_intact);
         let read = |mut parts: Vec<Part>| async move {
-            let damaged = servers.scrub(parts.iter().copied()).await;
+            let damaged = servers.read_back(attempt, parts.iter().copied()).await;
             parts.retain(|part| !damaged.contains_key(&(part.server, part.object)));
             found_intact.lock().extend(parts);
             damaged
@@ -316,8 +321,9 @@ impl Attempt<'_> {
         self.ask_each(round, Question::Read, parts, read).await
     }
 
-    fn confirmed_but_for(&self, lacking: UnconfirmedParts, findings: &Findings) -> Event {
+    fn confirmed_but_for(&self, lacking: UnconfirmedParts, findings: &mut Findings) -> Event {
         let down = &self.context.servers.down() | &findings.away;
+        findings.out.clone_from(&down);
         Event::Confirmed { lacking, down, passed_over: findings.passed_over.clone() }
     }
 

@@ -1,7 +1,7 @@
 //! Keeping what has been sealed safe from restarts.
 //!
-//! A server seals only what it took since it last started, because it cannot know how an earlier sync
-//! ended. The coordinator can: it had the answer. So a part is sealed once, by the coordinator or by its
+//! A server knows how an earlier boot's sync ended only from its receipts, which a small save or a loss of
+//! power leaves it without. The coordinator always knows: it had the answer. So a part is sealed once, by the coordinator or by its
 //! writer. From then on it needs only the confirmation that follows every seal, which any boot can give.
 
 use std::collections::BTreeSet;

@@ -212,7 +212,7 @@ pub struct Part {
     pub server: ServerId,
     /// The object.
     pub object: ObjectId,
-    /// The boot of the server that took the writes. No other boot can know that it has them all.
+    /// The boot of the server that took the last of the writes, and had all the others then.
     pub boot: Boot,
     /// How many bytes were written to it.
     pub bytes: u64,

@@ -110,6 +110,7 @@ impl Server {
         tracing::error!(event = "disk_failed", server = self.id.0, reason, "the disk has failed");
         // The disk may have dropped what was not synced, and a later sync would not say so.
         self.objects.lock().drop_open(&ServerError::DiskFailed(reason));
+        self.forget_reads();
     }
 
     /// Notices a failure when nobody uses the disk, and notices when the disk works again.

@@ -1,7 +1,7 @@
 //! The folder as a whole: whose it is, what a restart keeps of it, and how its names are synced.
 //!
 //! - A server uses only a folder that has its own stamp, or neither a stamp nor objects.
-//! - A restart keeps sealed objects. Open ones are no objects any more: see [`crate::leftovers`].
+//! - A restart keeps sealed objects. Open ones are [resumed](crate::resuming), or [left over](crate::leftovers).
 //! - A change of names counts as durable only if no sync of the folder failed while it was made.
 
 use std::io;
@@ -128,7 +128,7 @@ pub fn find_sealed(disk: &dyn Disk, object: ObjectId) -> io::Result<Option<bool>
     has(Kind::Sealed)?.then(|| has(Kind::Damaged)).transpose()
 }
 
-/// Discards what an earlier boot left open, and adds the sealed objects to `objects`.
+/// Discards what an earlier boot left open and is not in `objects`, and adds the sealed objects to `objects`.
 pub fn recover(disk: &dyn Disk, mut objects: Objects) -> io::Result<Objects> {
     let mut others = Vec::new();
     scan(disk, |object, kind| match kind {
@@ -138,7 +138,7 @@ pub fn recover(disk: &dyn Disk, mut objects: Objects) -> io::Result<Objects> {
     for (object, kind) in others {
         if kind == Kind::Damaged && find_sealed(disk, object)?.is_some() {
             objects.add_damaged(object);
-        } else {
+        } else if kind == Kind::Damaged || !objects.get(object).is_ok_and(|it| it.is_open()) {
             disk.remove(&kind.name(object))?;
         }
     }

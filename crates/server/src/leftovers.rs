@@ -1,4 +1,4 @@
-//! The files of objects that an earlier boot had not sealed.
+//! The files of objects that an earlier boot had not sealed, and that could not be [resumed](crate::resuming).
 //!
 //! Nothing vouches for such a file, so it is never sealed, confirmed or listed. But its stripes are
 //! probably intact, and a reader that knows a stripe's checksum can tell. So a save can copy them, and
@@ -19,6 +19,7 @@ use sheaf_core::{Boot, ObjectId, timeouts};
 
 use crate::disk::Disk;
 use crate::format::Kind;
+use crate::objects::Objects;
 use crate::server::Server;
 
 /// As many objects as one boot can have open.
@@ -33,13 +34,13 @@ fn object_of(name: &str) -> Option<ObjectId> {
     Some(Kind::parse(open_name)?.0)
 }
 
-/// Renames the files of open objects, out of the way of this `boot`'s writes to the same objects.
-pub fn collect(disk: &dyn Disk, boot: Boot) -> io::Result<Leftovers> {
+/// Renames the files of open objects that are not `resumed`, out of the way of this `boot`'s writes to the same objects.
+pub fn collect(disk: &dyn Disk, boot: Boot, resumed: &Objects) -> io::Result<Leftovers> {
     let mut leftovers = Leftovers::new();
     let mut open = Vec::new();
     disk.list(&mut |name| {
         if let Some((object, Kind::Open)) = Kind::parse(name) {
-            open.push(object);
+            open.extend((!resumed.knows(object)).then_some(object));
         } else if let Some(object) = object_of(name) {
             leftovers.entry(object).or_default().push(name.into());
         }
@@ -94,7 +95,14 @@ impl Server {
         objects.len() < count
     }
 
-    pub(crate) fn objects_left_over(&self) -> Vec<ObjectId> {
+    /// Removes them all, since their room is needed. Says whether any has gone.
+    pub(crate) async fn free_leftovers(self: &Arc<Self>) -> bool {
+        let objects = self.objects_left_over();
+        self.remove_leftovers(objects.clone()).await;
+        objects.iter().any(|object| !self.leftovers.lock().contains_key(object))
+    }
+
+    fn objects_left_over(&self) -> Vec<ObjectId> {
         self.leftovers.lock().keys().copied().collect()
     }
 

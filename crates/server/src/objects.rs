@@ -58,6 +58,10 @@ pub enum State {
 
 pub struct Open {
     pub trailer: Trailer,
+    /// See [`Stored::follows`](sheaf_core::message::server::Stored::follows).
+    pub follows: Option<(Boot, u64)>,
+    /// Whether it has [an earlier boot's stripes](crate::resuming) that may not be on the disk.
+    pub is_unproven: bool,
     locks: BTreeMap<u32, Arc<tokio::sync::Mutex<Option<u64>>>>,
     memory: OwnedSemaphorePermit,
     /// The number of its latest write, among all of the server's.
@@ -129,6 +133,11 @@ impl Object {
 
     pub fn is_open(&self) -> bool {
         matches!(*self.state.lock(), State::Open(_))
+    }
+
+    /// Whether it is open, and a seal could vouch for all that it has.
+    pub fn may_be_sealed(&self) -> bool {
+        self.if_open(|open| !open.is_unproven).unwrap_or(false)
     }
 
     pub fn is_sealed(&self) -> bool {
@@ -238,12 +247,26 @@ impl Objects {
         }
         let open = Open {
             trailer: Trailer { object: id, boot, taken: 0, stripes: BTreeMap::new() },
+            follows: None,
+            is_unproven: false,
             locks: BTreeMap::new(),
             memory: reserve(&self.open_memory, OBJECT_MEMORY)?,
             last_write: self.writes,
         };
         self.own.insert(fingerprint(id));
         Ok(self.insert(id, State::Open(Box::new(open))))
+    }
+
+    /// Adds an object that an earlier boot has left open, unless there is no memory for it.
+    pub fn resume(&mut self, trailer: Trailer) -> bool {
+        let needed = OBJECT_MEMORY + STRIPE_MEMORY * trailer.stripes.len();
+        let memory = reserve(&self.open_memory, needed).ok();
+        let Some(memory) = memory.filter(|_| !self.is_short_of_memory()) else { return false };
+        let (id, follows) = (trailer.object, Some((trailer.boot, trailer.taken)));
+        let locks = trailer.stripes.keys().map(|slot| (*slot, Arc::default())).collect();
+        let open = Open { trailer, follows, is_unproven: true, locks, memory, last_write: 0 };
+        self.own.insert(fingerprint(id));
+        self.insert(id, State::Open(Box::new(open))).created.set(Ok(())).is_ok()
     }
 
     /// Whether the server has started with the object or stored it. Any other was copied into its folder.
@@ -309,7 +332,7 @@ impl Objects {
         }
         let age = |object: &Arc<Object>| object.if_open(|open| (open.last_write, object.id)).ok();
         let mut open: Vec<_> =
-            self.present.values().filter(|it| it.is_open()).filter_map(age).collect();
+            self.present.values().filter(|it| it.may_be_sealed()).filter_map(age).collect();
         open.sort_unstable();
         let count = open.len().div_ceil(EARLY_SHARE).min(MAX_EARLY);
         open.into_iter().take(count).map(|(_, id)| id).collect()

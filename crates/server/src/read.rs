@@ -13,7 +13,7 @@ use sheaf_core::{ByteRange, ObjectId};
 use sheaf_net::{Budget, Buffer, DiskAccess, Permit};
 
 use crate::aside;
-use crate::disk::damage;
+use crate::disk::{damage, server_error};
 use crate::disk_queue::User;
 use crate::format::{Checksums, Kind, Trailer};
 use crate::model::Charge;
@@ -54,7 +54,8 @@ impl Server {
             return Err(ServerError::Failed("a read must stay within one stripe".into()));
         }
         let wanted = Wanted { slot, range: Some(range), checksum: read.checksum };
-        let found = match self.fetch(read.object, wanted, &self.outgoing).await {
+        let user = User::Reader(read.object.attempt);
+        let found = match self.fetch(read.object, wanted, user, &self.outgoing).await {
             Err(ServerError::Missing) if self.leftovers.lock().contains_key(&read.object) => {
                 self.fetch_leftover(read.object, wanted).await?
             }
@@ -73,6 +74,7 @@ impl Server {
         self: &Arc<Self>,
         id: ObjectId,
         wanted: Wanted,
+        user: User,
         budget: &Budget,
     ) -> Result<(Found, Permit), ServerError> {
         let object = self.find(id).await?.shared().await;
@@ -81,8 +83,6 @@ impl Server {
             Ok(false) => return Err(ServerError::Missing),
             Err(_) => None,
         };
-        // Only a scrub wants a stripe whatever its length.
-        let user = if wanted.range.is_some() { User::Reader(id.attempt) } else { User::Scrub };
         let permit = self.pay_for(wanted, &budget.lent_to(user.borrower())).await;
         let bytes = wanted.range.map_or(self.geometry.stripe, |range| range.len());
         let mut admitted = self.disk_queue.admit(user, bytes).await;
@@ -171,7 +171,11 @@ impl Server {
             return Err(ServerError::Missing);
         }
         let bytes = self.read_blocks(&kind.name(object.id), wanted.slot, &checksums, range);
-        let bytes = bytes.map_err(|error| self.handle_disk_error(object, &error))?;
+        let bytes = bytes.map_err(|error| match (kind, wanted.range) {
+            // The server's own check leaves an open object as it is, so that its other stripes can be copied.
+            (Kind::Open, None) => server_error(&error),
+            _ => self.handle_disk_error(object, &error),
+        })?;
         Ok(Found::in_stripe(bytes, &checksums))
     }
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 use sheaf_core::message::server::{PartErrors, ServerError};
 use sheaf_core::{ObjectId, timeouts};
 
+use crate::disk_queue::User;
 use crate::format::Kind;
 use crate::lookup::NamePage;
 use crate::objects::{Object, State};
@@ -97,7 +98,8 @@ impl Server {
         rest: Duration,
     ) -> Result<(), ServerError> {
         for slot in self.with_object(id, Self::slots).await? {
-            self.fetch(id, Wanted { slot, range: None, checksum: None }, &self.scratch).await?;
+            let wanted = Wanted { slot, range: None, checksum: None };
+            self.fetch(id, wanted, User::Scrub, &self.scratch).await?;
             if !rest.is_zero() {
                 self.host.sleep(rest).await;
             }
@@ -105,7 +107,7 @@ impl Server {
         Ok(())
     }
 
-    fn slots(&self, object: &Object) -> Result<Vec<u32>, ServerError> {
+    pub(crate) fn slots(&self, object: &Object) -> Result<Vec<u32>, ServerError> {
         match &*object.state.lock() {
             State::Open(open) => return Ok(open.trailer.stripes.keys().copied().collect()),
             State::Sealed { damaged: true, .. } => return Err(ServerError::Damaged),

@@ -4,7 +4,7 @@
 //!   after that name is. It is held exclusively throughout, so nobody sees a state between.
 //! - No step is tried twice. A seal that has begun runs to its end even if it is withdrawn, and
 //!   an object that fails a step is dropped.
-//! - A seal succeeds only in the boot that took the writes. An earlier boot may have died just after
+//! - An earlier boot's seal counts only with its [receipt](crate::progress). That boot may have died just after
 //!   a sync of the folder failed. The sync at this boot's start was then a retry, which proves nothing.
 
 use std::collections::BTreeSet;
@@ -34,12 +34,28 @@ pub(crate) enum Sealer {
 impl Server {
     pub(crate) async fn seal(self: Arc<Self>, parts: Vec<Part>, sealer: Sealer) -> PartErrors {
         self.host.step(Step::ServerSealing).await;
-        let (ours, earlier): (Vec<_>, Vec<_>) =
-            parts.into_iter().partition(|part| part.boot == self.boot);
-        self.seal_open_ones(ours.iter().map(|part| part.object).collect(), sealer).await;
-        let PartErrors(mut refused) = self.confirm_sealed(ours).await;
-        refused.extend(earlier.iter().map(|part| (part.object, ServerError::Missing)));
+        self.seals_asked.update(|count| *count += 1);
+        self.each(parts.clone(), Self::prove_resumed).await;
+        let written = parts.iter().filter(|part| self.has_taken_writes_of(part));
+        self.seal_open_ones(written.map(|part| part.object).collect(), sealer).await;
+        let (known, unknown): (Vec<_>, Vec<_>) =
+            parts.into_iter().partition(|part| self.knows_seal_of(part));
+        let PartErrors(mut refused) = self.confirm_sealed(known).await;
+        refused.extend(unknown.iter().map(|part| (part.object, ServerError::Missing)));
         PartErrors(refused)
+    }
+
+    /// Whether the object of `part` is open, and was last written by the boot that `part` names.
+    fn has_taken_writes_of(&self, part: &Part) -> bool {
+        let object = self.objects.lock().get(part.object);
+        object.and_then(|it| it.if_open(|open| open.trailer.boot)) == Ok(part.boot)
+    }
+
+    /// Whether this boot knows how any seal of `part` has ended.
+    fn knows_seal_of(&self, part: &Part) -> bool {
+        let progress = || self.progress_of(part.object.attempt);
+        part.boot == self.boot
+            || progress().is_some_and(|it| it.state.lock().sealed.contains(&part.object))
     }
 
     /// Waits until there is memory to keep track of more stripes. It is freed by sealing the
@@ -79,7 +95,7 @@ impl Server {
                 batch.push(object.exclusive().await);
             }
         }
-        batch.retain(|object| object.is_open());
+        batch.retain(|object| object.may_be_sealed());
         batch
     }
 
@@ -145,10 +161,18 @@ impl Server {
     fn write_trailer(&self, object: &Object) -> io::Result<()> {
         let encoded = object.if_open(|open| {
             let trailer = &open.trailer;
-            (trailer.offset(self.geometry), record::encode(trailer, self.geometry.alignment))
+            (
+                trailer.offset(self.geometry),
+                record::encode(trailer, self.geometry.alignment),
+                open.follows,
+            )
         });
-        let (offset, trailer) = encoded.map_err(io::Error::other)?;
+        let (offset, trailer, follows) = encoded.map_err(io::Error::other)?;
         let name = Kind::Open.name(object.id);
+        if follows.is_some() {
+            // An earlier boot may have ended within a write, or within a seal.
+            self.disk.shorten(&name, offset)?;
+        }
         if self.disk.stat(&name)?.length != offset {
             return Err(damage("its file is not as long as its writes made it"));
         }
@@ -176,6 +200,8 @@ impl Server {
                 Err(error) => _ = self.handle_disk_error(object, error),
             }
         }
+        let attempts = BTreeSet::from_iter(batch.iter().map(|object| object.id.attempt));
+        attempts.into_iter().for_each(|attempt| self.store_receipts(attempt));
     }
 
     fn rename(&self, id: ObjectId) -> io::Result<Stat> {
@@ -188,11 +214,12 @@ impl Server {
     fn become_sealed(&self, object: &Object, stat: Stat) {
         if let Ok(trailer) = object.if_open(|open| open.trailer.clone()) {
             let seen = Some(Seen { is_unread: true, ..Seen::new(stat, &trailer, self.moment()) });
-            self.cache(trailer);
+            let boot = self.cache(trailer).boot;
             let mut state = object.state.lock();
             // A failure of the disk drops open objects without waiting for their locks.
             if matches!(*state, State::Open(_)) {
                 *state = State::Sealed { damaged: false, seen };
+                self.note_sealed(object.id, boot);
             }
             drop(state);
             self.counters.lock().syncs += 1;

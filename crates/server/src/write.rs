@@ -15,14 +15,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sheaf_core::codec::{RunningSums, checksum};
-use sheaf_core::message::server::{ServerError, Write};
-use sheaf_core::{Boot, ByteRange, ObjectId};
+use sheaf_core::message::server::{ServerError, Stored, Write};
+use sheaf_core::{ByteRange, ObjectId};
 use sheaf_net::{Buffer, Incoming, Permit, Step};
 
 use crate::disk_queue::User;
-use crate::format::{Checksums, Geometry, Kind};
+use crate::format::{Checksums, Geometry, Kind, Trailer};
 use crate::model::Charge;
-use crate::objects::{Object, Objects, SharedObject, State, StripeLock};
+use crate::objects::{Object, Objects, Open, SharedObject, State, StripeLock};
 use crate::server::Server;
 
 /// The part of a write that falls within one stripe.
@@ -62,6 +62,7 @@ struct Ready {
     patches: Vec<Patch>,
     /// How many of them have been written.
     applied: AtomicUsize,
+    stored: Mutex<Stored>,
     _scratch: Option<Permit>,
     object: SharedObject,
 }
@@ -70,7 +71,7 @@ impl Server {
     pub(crate) async fn write(
         self: Arc<Self>,
         Incoming { request: write, bulk, unchecked, link }: Incoming<Write>,
-    ) -> Result<Boot, ServerError> {
+    ) -> Result<Stored, ServerError> {
         let _place = self.enter()?;
         let (sent, found) = unchecked.map(|sums| (sums.sent, sums.found)).unzip();
         let cuts = split(self.geometry, write.offset, bulk.clone(), found)
@@ -86,22 +87,19 @@ impl Server {
         if outcome == Err(ServerError::Fenced) {
             self.counters.lock().fenced_writes += 1;
         }
-        if outcome == Err(ServerError::NoSpace) {
-            self.remove_leftovers(self.objects_left_over()).await;
-        }
-        outcome.map(|()| self.boot)
+        outcome
     }
 
     async fn write_unless_fenced(
         self: &Arc<Self>,
         write: Write,
         cuts: Vec<Cut>,
-    ) -> Result<(), ServerError> {
+    ) -> Result<Stored, ServerError> {
         let bytes = cuts.iter().map(|cut| cut.bytes.len() as u64).sum();
         self.fences.admit(write.object).await?;
         // A write of nothing only asks whether this server is in touch with the catalog, and must leave no file.
         if cuts.is_empty() {
-            return Ok(());
+            return Ok(Stored { boot: self.boot, ..Stored::default() });
         }
         self.require_working_disk()?;
         self.seal_early().await;
@@ -121,16 +119,19 @@ impl Server {
                 admitted.note_outcome(outcome.is_ok());
                 outcome.map(|()| true)
             });
-            let has_used_disk = has_used_disk.await?;
+            let has_used_disk = match has_used_disk.await {
+                Err(ServerError::NoSpace) if self.free_leftovers().await => false,
+                outcome => outcome?,
+            };
             let verdict = self.fences.admit(write.object).await;
             if has_used_disk && verdict == Err(ServerError::Fenced) {
                 self.on_disk(move |server| server.discard_fenced(&ready.object)).await;
-                return verdict;
+                return Err(ServerError::Fenced);
             }
             if verdict.is_err()
                 || has_used_disk && ready.applied.load(Relaxed) == ready.patches.len()
             {
-                return verdict;
+                return verdict.map(|()| *ready.stored.lock());
             }
         }
     }
@@ -169,11 +170,15 @@ impl Server {
         if patches.iter().any(Patch::is_partial) {
             scratch = Some(self.scratch.reserve(2 * self.geometry.stripe as usize).await);
         }
-        Ok(Ready { patches, applied: AtomicUsize::new(0), _scratch: scratch, object })
+        let (applied, stored) = Default::default();
+        Ok(Ready { patches, applied, stored, _scratch: scratch, object })
     }
 
     /// Writes the patches that are left, for as long as the writer is known not to be fenced.
-    fn apply(&self, Ready { patches, applied, object, .. }: &Ready) -> Result<(), ServerError> {
+    fn apply(
+        &self,
+        Ready { patches, applied, stored, object, .. }: &Ready,
+    ) -> Result<(), ServerError> {
         // The object may have been opened just after a failure dropped all the others.
         self.require_working_disk()?;
         object.if_open(|_| ())?;
@@ -186,15 +191,24 @@ impl Server {
             let written = written.map_err(|error| self.handle_disk_error(object, &error))?;
             let Some(checksums) = written else { break };
             applied.fetch_add(1, Relaxed);
-            object.if_open(|open| {
-                open.trailer.stripes.insert(patch.slot, checksums);
-                open.trailer.taken += patch.range.len();
-            })?;
+            *stored.lock() = object.if_open(|open| self.count(open, patch, checksums))?;
+            self.store_receipts(object.id.attempt);
             let mut counters = self.counters.lock();
             counters.bytes_written += patch.range.len();
             counters.partial_stripe_writes += u64::from(patch.is_partial());
         }
         Ok(())
+    }
+
+    /// Counts a `patch` that has been written.
+    fn count(&self, open: &mut Open, patch: &Patch, checksums: Checksums) -> Stored {
+        let Open { trailer, follows, .. } = open;
+        let after = (trailer.taken > 0).then_some((trailer.boot, trailer.taken));
+        (trailer.boot, trailer.taken) = (self.boot, trailer.taken + patch.range.len());
+        trailer.stripes.insert(patch.slot, checksums.clone());
+        let added = Trailer { stripes: [(patch.slot, checksums)].into(), ..*trailer };
+        self.note_written(after, added, patch.old.is_none() && patch.range.start == 0);
+        Stored { boot: self.boot, taken: trailer.taken, follows: *follows }
     }
 
     /// Gives nothing, and writes nothing, if the writer of `id` may have been fenced by now.

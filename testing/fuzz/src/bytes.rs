@@ -19,7 +19,7 @@ use sheaf_core::{Cluster, catalog_log, records, timeouts};
 use sheaf_format::Stored;
 use sheaf_net::os::{BulkCipher, BulkKey, Decrypt, FrameReader, Protection, UnsentBulk};
 use sheaf_net::{MAX_BULK, MAX_HEAD, Receiver};
-use sheaf_server::format::{Kind, Stamp, Trailer};
+use sheaf_server::format::{Kind, Receipt, Stamp, Trailer};
 
 use crate::choices::Choices;
 use crate::machine::small_cluster;
@@ -107,7 +107,7 @@ const DECODERS: &[fn(&[u8])] = decoders! {
         aggregator::Appoint, aggregator::IntroduceMember, aggregator::PassOn, aggregator::CheckMembersGrant,
         aggregator::CheckGrant,
         post::HandOver, post::Relay, post::PaintRank, post::ClearRank,
-        server::Write, server::Read, server::Seal, server::SealOwn, server::Confirm, server::Scrub, server::Fence,
+        server::Write, server::Read, server::Seal, server::SealOwn, server::Confirm, server::Scrub, server::ReadBack, server::Fence,
         server::Replicate, server::ExpectServer, server::DescribeCopy, server::FetchCopy,
         server::LocateCopy, server::Inventory, server::Delete, server::Probe, Swap,
         server::ListAside, server::ReleaseAside, server::Testify, server::CastBallot,
@@ -129,6 +129,7 @@ const STORED: &[fn(&[u8])] = &[
     stored::<sheaf_core::arrays::Contents>,
     stored::<Stamp>,
     stored::<Trailer>,
+    stored::<Receipt>,
     stored::<catalog_log::Head>,
     stored::<catalog_log::LogEntry>,
     stored::<sheaf_format::server::CopyRecord>,

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Rows 19 and 83: servers that are restarted one at a time fail no call.
 
-Ten servers have the room that docs/deploy.md asks for. While a save is read back, one server is away for 5 s and returns with all its
+Ten servers have the room that docs/deploy.md asks for. While the end of a save is written and read back, one server is away for 5 s and returns with all its
 data, and then another. With CONTROL=1 only one is.
 """
 import time
@@ -17,8 +17,10 @@ with guide_sized_site(SIZE, keep=1, **paced(2.5)) as site, Job(site.store, RANKS
     require(job.save(load, "f", 1).status == OK, "the first save failed")
     job.call("fill", 2)
     PACED.touch()
+    before = site.used_bytes()
     job.start("write", "f", 2)
     require(eventually(READ_BEGUN.exists, 120), "the read-back did not begin")
+    require(eventually(lambda: site.used_bytes() - before > SIZE, 120), "the save was not nearly written")
     for server in [2] if CONTROL else [2, 7]:
         site.end_server(server)
         time.sleep(5)

@@ -35,7 +35,7 @@ pub async fn check_after_faults(world: &Arc<World>, host: &Host, files: &[File])
         wait_until_healthy(world, host).await;
         world.fault_log.forget_healed(world.now());
         if let Some(oldest) = images.first() {
-            let assured = Assured { read: world.now(), sealed: world.now() };
+            let assured = Assured { read: world.now(), writer: None, sealed: world.now() };
             check_durability(world, host, &oldest.file, oldest.attempt, assured);
         }
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use sheaf_core::ServerId;
 use sheaf_net::{DiskAccess, Step};
+use sheaf_server::format::Kind;
 use sheaf_server::{DiskFailure, STAMP};
 
 use crate::fault_log::Effect;
@@ -358,8 +359,11 @@ impl FaultInjector {
             }
             DiskFault::Rot if self.log_loss(site, Effect::Rotted) => {
                 for _ in 0..=rng.skewed(16) {
-                    if disk.rot(rng.any()).is_some_and(|file| file == STAMP) {
+                    let file = disk.rot(rng.any()).unwrap_or_default();
+                    if file == STAMP {
                         self.world.fault_log.note_rotted_stamp(site);
+                    } else if let Some((object, _)) = Kind::parse(&file) {
+                        self.world.fault_log.note_rotted_object(site, object.attempt);
                     }
                 }
                 return;

@@ -291,7 +291,7 @@ impl Job {
             // A draft's revision is no checkpoint. The close reads all of the draft.
             let is_revision = plan.file.key().draft_owner().is_some();
             let read = if is_revision { Duration::ZERO } else { self.read_from(call.span) };
-            let assured = Assured { read, sealed: self.sealed_at() };
+            let assured = Assured { read, writer: Some(call.attempt), sealed: self.sealed_at() };
             check_durability(world, host, &plan.file, call.attempt, assured);
             self.check_expiry(&call);
             let process = self.processes.lock()[rank].clone();
@@ -305,7 +305,7 @@ impl Job {
         processes.iter().map(|process| process.last_sealed_at()).max().unwrap_or_default()
     }
 
-    /// When the call in `span` first had everything synced. It reads every part after that.
+    /// When the call in `span` first had everything synced. It reads what it inherits after that.
     fn read_from(&self, span: Span) -> Duration {
         let processes = self.processes.lock();
         let seals = processes.iter().filter_map(|it| it.first_sealed_after(span.call_began));

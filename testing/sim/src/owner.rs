@@ -107,7 +107,7 @@ impl Program {
                 let process = world.executor.running().expect("this is running");
                 let sealed = span.call_began.max(process.last_sealed_at());
                 let read = process.first_sealed_after(span.call_began).unwrap_or(span.call_began);
-                let assured = Assured { read, sealed };
+                let assured = Assured { read, writer: None, sealed };
                 check_durability(world, host, file, attempt, assured);
                 world.triggers.fire(Trigger::Success, &process);
             }

@@ -1,7 +1,7 @@
 //! Putting one question to each server, and putting it again to one that restarts.
 //!
 //! In a quick roll one server is always down, so rebuilding its parts would only lead to the next. What it
-//! had sealed is still there when it is back, and any boot can confirm that.
+//! had taken is still there when it is back, and its next boot carries on with that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -27,7 +27,7 @@ const MOST_FRUITLESS_RETURNS: u32 = 4;
 /// What the servers are asked.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Question {
-    /// To sync parts. One that is restarting has lost those, so it is not waited for.
+    /// To sync parts.
     Seal,
     /// To find parts on their disks.
     Confirm,
@@ -49,11 +49,16 @@ pub struct Findings {
     pub away: BTreeSet<ServerId>,
     /// The other servers that were not waited for.
     pub passed_over: BTreeSet<ServerId>,
+    /// The servers that were away or down when the round ended.
+    pub out: BTreeSet<ServerId>,
+    /// The servers whose return has ended a rebuild, in this round or before.
+    pub returned: BTreeSet<ServerId>,
 }
 
 impl Findings {
     pub fn begin_round(&mut self) {
-        *self = Self { has_seen_restart: self.has_seen_restart, ..Self::default() };
+        let Self { has_seen_restart, returned, .. } = std::mem::take(self);
+        *self = Self { has_seen_restart, returned, ..Self::default() };
     }
 }
 
@@ -91,8 +96,8 @@ struct Share<'a> {
 enum News {
     /// A request about so many parts has ended, and not for a broken connection.
     Answered(usize, UnconfirmedParts),
-    /// The connection broke or was refused, with these parts unanswered.
-    Away(UnconfirmedParts),
+    /// The connection broke or was refused.
+    Away,
     Back,
     /// It has been away for too long.
     Gone,
@@ -137,7 +142,7 @@ impl<'a> Inquiry<'a> {
             }
             let was_away = lacking.values().any(Option::is_none)
                 && servers.peer(server).is_ok_and(|peer| peer.was_away(asked));
-            (server, if was_away { News::Away(lacking) } else { News::Answered(count, lacking) })
+            (server, if was_away { News::Away } else { News::Answered(count, lacking) })
         };
         self.waits.push(news.boxed());
     }
@@ -181,19 +186,13 @@ impl<'a> Inquiry<'a> {
                 }
                 self.answers.answered(server);
             }
-            // What it had sealed before stays where it is.
-            News::Away(unsealed) if is_seal => {
-                self.findings.away.insert(server);
-                self.answers.note_lacking(unsealed);
-                self.answers.answered(server);
-            }
-            News::Away(_) if share.fruitless_returns < MOST_FRUITLESS_RETURNS => {
+            News::Away if share.fruitless_returns < MOST_FRUITLESS_RETURNS => {
                 self.findings.away.insert(server);
                 self.answers.found_away(server);
                 self.waits
                     .push(until_back(self.asking, server).map(move |it| (server, it)).boxed());
             }
-            News::Away(_) | News::Gone => {
+            News::Away | News::Gone => {
                 self.findings.away.insert(server);
                 self.answers.given_up(server);
             }

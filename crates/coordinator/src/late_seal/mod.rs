@@ -5,6 +5,7 @@
 
 mod cuts;
 mod inquiry;
+mod returns;
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -12,7 +13,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, Either, OptionFuture, join_all};
-use sheaf_core::durable::{Answers, Event, HedgeCost, MakeDurable, UnconfirmedParts};
+use sheaf_core::durable::{
+    Answers, Event, HedgeCost, MakeDurable, UnconfirmedParts, not_confirmed,
+};
 use sheaf_core::image::{LostParts, Part};
 use sheaf_core::message::aggregator::Done;
 use sheaf_core::message::server::{MeasureRoom, Probe};
@@ -91,7 +94,8 @@ impl Attempt<'_> {
             last_late.note(answers, self.policy.parity, context.host.now());
             let can_hedge = round.machine.may_hedge()
                 && answers.can_do_without_late(|| self.servers_to_avoid());
-            holds_on.store(can_hedge, Relaxed);
+            // While others are waited for anyway, a server that is away has time to come back.
+            holds_on.store(can_hedge || !answers.awaited().is_empty(), Relaxed);
             let is_time = can_hedge.then(|| until_hedge(context, answers, findings, began, cost));
             let narrow_after = (round.machine.may_hedge() && !can_hedge).then(|| {
                 answers.narrowing_hedge_after(context.host.now().saturating_sub(began), || {
@@ -125,10 +129,13 @@ impl Attempt<'_> {
         }
 
         let late = LostParts::from_iter(lacking.into_keys());
-        events::late_seal(self.id, late.len(), &inquiry.answers.late());
+        match inquiry.answers.away().first().filter(|_| question == Question::Seal) {
+            Some(server) => events::rebuilding(self.id, late.len(), &not_confirmed(*server, None)),
+            None => events::late_seal(self.id, late.len(), &inquiry.answers.late()),
+        }
         self.avoided.extend(inquiry.answers.late());
         self.once_late = &self.once_late - &inquiry.answers.late();
-        let retry = self.retry.clone();
+        let (retry, before) = (self.retry.clone(), self.last_epoch);
         let rebuild = async {
             let results = self.rebuild(round.machine, &late, round.saves).await;
             holds_on.store(false, Relaxed);
@@ -136,6 +143,9 @@ impl Attempt<'_> {
         };
         let result = race(inquiry.finish(), rebuild, retry.until_a_task_fails()).await;
         last_late.report(self);
+        if result.is_ok() {
+            self.abandon_since(before);
+        }
         result.map_err(|rebuilt| Overtaken { late, rebuilt })
     }
 

@@ -111,7 +111,7 @@ impl Candidate {
     }
 
     /// The segments that have a `lost` part, each once and in order.
-    fn degraded(&self, lost: &LostParts) -> Vec<Arc<Segment>> {
+    pub fn degraded(&self, lost: &LostParts) -> Vec<Arc<Segment>> {
         let segments: BTreeMap<_, _> = self.manifests.iter().flat_map(Manifest::segments).collect();
         segments.into_values().filter(|segment| any_lost(&segment.parts, lost)).collect()
     }

@@ -25,6 +25,7 @@
 //! 4. A rebuilt segment holds the same bytes as the segment that it replaces.
 //! 5. Only a repair commits with a part that is lacking, and never with one that it wrote itself.
 
+mod boots;
 mod candidate;
 mod late_seal;
 mod servers;
@@ -33,6 +34,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use self::boots::{BootsOfPart, MIXED_BOOTS};
 use self::candidate::Candidate;
 pub use self::candidate::{Notes, Origin, SavedCell};
 pub use self::late_seal::{Answers, HedgeCost};
@@ -155,9 +157,7 @@ impl MakeDurable {
             Stage::Storing => Action::Store(self.candidate.manifests()),
             Stage::Sealing(roots) => {
                 let mut parts = self.candidate.parts(roots);
-                parts.retain(|Part { object, .. }| {
-                    object.attempt == self.attempt && object.epoch < FIRST_RANK_EPOCH
-                });
+                parts.retain(|part| self.must_seal(part));
                 Action::Seal(parts)
             }
             Stage::Confirming(roots, unsealed) => {
@@ -172,6 +172,18 @@ impl MakeDurable {
             Stage::Waiting(error) => Action::Retry(error),
             Stage::Durable(roots) => Action::Commit(roots),
         }
+    }
+
+    /// Whether `part` is new, and its sealing is left to the caller.
+    pub fn must_seal(&self, Part { object, .. }: &Part) -> bool {
+        object.attempt == self.attempt && object.epoch < FIRST_RANK_EPOCH
+    }
+
+    /// Those parts of the manifests' segments that are `lost`.
+    pub fn parts_among(&self, lost: &LostParts) -> Vec<Part> {
+        let segments = self.candidate.degraded(lost);
+        let parts = segments.iter().flat_map(|segment| &segment.parts);
+        parts.filter(|part| lost.contains(&(part.server, part.object))).copied().collect()
     }
 
     /// The manifests as they are now, with whatever has been rebuilt.
@@ -300,7 +312,7 @@ impl MakeDurable {
 }
 
 /// What the ranks are told if no later round succeeds.
-fn not_confirmed(server: ServerId, error: Option<&ServerError>) -> SheafError {
+pub fn not_confirmed(server: ServerId, error: Option<&ServerError>) -> SheafError {
     let why = error.map_or("it does not answer".into(), ServerError::to_string);
     let message = format!("server {server} cannot confirm what it was given: {why}");
     match error {

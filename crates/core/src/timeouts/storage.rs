@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::suspect_after;
 use crate::Cluster;
 use crate::message::Request;
-use crate::message::server::{Confirm, Fence, Probe, Scrub, Seal};
+use crate::message::server::{Confirm, Fence, Probe, ReadBack, Scrub, Seal};
 
 /// How long a server may trust what the catalog last told it about an attempt's fences. Whoever
 /// fences an epoch waits this long for a server that does not answer.
@@ -53,7 +53,7 @@ pub fn request_deadline_ticks<R: Request>() -> u32 {
         // A commit waits for these, and may give them longer: see `commit_deadline_ticks`.
         Seal::KIND | Confirm::KIND => 10,
         // One request may read many gigabytes.
-        Scrub::KIND => 1000,
+        Scrub::KIND | ReadBack::KIND => 1000,
         // A slow disk may have the stripes of every aggregator in its queue.
         _ => 30,
     };
@@ -86,6 +86,16 @@ pub fn restart_patience(cluster: &Cluster) -> Duration {
 /// as it ends. That costs a sync of each server's folder, which a save otherwise needs only once.
 pub fn restart_memory(cluster: &Cluster) -> Duration {
     suspect_after(cluster) * 15
+}
+
+/// How often a server syncs what a save has written, and reads that back. A save ends with about this much unread.
+pub fn read_back_round(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 8
+}
+
+/// How long a server that is told to end may take to sync what it has.
+pub fn winding_down(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 2
 }
 
 /// How often a server looks whether anybody can still want what its earlier boots left unsealed.

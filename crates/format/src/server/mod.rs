@@ -9,9 +9,11 @@
 //! | `OBJECT.open.BOOT.left` | such a file after a restart, until its attempt is over |
 //! | `OBJECT.sealed` | the same, and then a [`Trailer`] |
 //! | `OBJECT.damaged` | nothing: it marks the sealed file beside it |
+//! | `receipts.ATTEMPT` | [`Receipt`]s, until that attempt is over |
 
 mod copy;
 mod name;
+mod receipt;
 pub mod record;
 mod schema;
 mod trailer;
@@ -20,6 +22,7 @@ use sheaf_core::ServerId;
 
 pub use copy::CopyRecord;
 pub use name::Kind;
+pub use receipt::Receipt;
 pub use record::Unreadable;
 pub use trailer::{Checksums, Geometry, Trailer};
 

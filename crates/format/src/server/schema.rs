@@ -1,10 +1,10 @@
-//! The stored forms of a server's stamp, and of an object's trailer.
+//! The stored forms of a server's stamp, of an object's trailer, and of a receipt.
 
 use prost::Message;
 use sheaf_core::Boot;
 use sheaf_core::codec::Malformed;
 
-use super::{Checksums, Geometry, Stamp, Trailer};
+use super::{Checksums, Geometry, Receipt, Stamp, Trailer};
 use crate::Stored;
 use crate::fields::{decode_list, encode_list, required};
 use crate::ids::{ObjectSchema, server_id};
@@ -100,5 +100,61 @@ impl Stored for Trailer {
             taken: trailer.bytes_written,
             stripes: slots.into_iter().collect(),
         })
+    }
+}
+
+/// Just one of the first four fields is there.
+#[derive(Message)]
+pub struct ReceiptSchema {
+    #[prost(message, optional, tag = 1)]
+    wrote: Option<TrailerSchema>,
+    #[prost(message, optional, tag = 2)]
+    sealed: Option<ObjectSchema>,
+    #[prost(message, optional, tag = 3)]
+    read: Option<ObjectSchema>,
+    #[prost(message, optional, tag = 4)]
+    read_all: Option<ObjectSchema>,
+    /// Absent if the object was new.
+    #[prost(fixed64, optional, tag = 5)]
+    boot_before: Option<u64>,
+    #[prost(uint64, tag = 6)]
+    bytes_before: u64,
+    #[prost(fixed32, repeated, tag = 7)]
+    slots_read: Vec<u32>,
+}
+
+impl Stored for Receipt {
+    const NAME: &str = "receipt";
+    const KIND: u8 = b'W';
+    type Schema = ReceiptSchema;
+
+    fn to_schema(&self) -> ReceiptSchema {
+        let blank = ReceiptSchema::default();
+        match self {
+            Self::Wrote { after, added } => ReceiptSchema {
+                wrote: Some(added.to_schema()),
+                boot_before: after.map(|(boot, _)| boot.0),
+                bytes_before: after.map_or(0, |(_, bytes)| bytes),
+                ..blank
+            },
+            Self::Sealed(id) => ReceiptSchema { sealed: Some((*id).into()), ..blank },
+            Self::Read(id, slots) => {
+                ReceiptSchema { read: Some((*id).into()), slots_read: slots.clone(), ..blank }
+            }
+            Self::ReadAll(id) => ReceiptSchema { read_all: Some((*id).into()), ..blank },
+        }
+    }
+
+    fn from_schema(receipt: ReceiptSchema) -> Result<Self, Malformed> {
+        let after = receipt.boot_before.map(|boot| (Boot(boot), receipt.bytes_before));
+        match (receipt.wrote, receipt.sealed, receipt.read, receipt.read_all) {
+            (Some(added), None, None, None) => {
+                Ok(Self::Wrote { after, added: Trailer::from_schema(added)? })
+            }
+            (None, Some(id), None, None) => Ok(Self::Sealed(id.into())),
+            (None, None, Some(id), None) => Ok(Self::Read(id.into(), receipt.slots_read)),
+            (None, None, None, Some(id)) => Ok(Self::ReadAll(id.into())),
+            _ => Err(Malformed("kind of receipt")),
+        }
     }
 }

@@ -115,10 +115,15 @@ impl Trailer {
     /// Reads a trailer whose stripes fit `geometry`.
     pub fn from_record(record: &[u8], geometry: Geometry) -> Result<Self, Unreadable> {
         let trailer: Self = record::decode(record)?;
+        if trailer.fits(geometry) { Ok(trailer) } else { Err(Unreadable::Damaged) }
+    }
+
+    /// Whether an object can have its stripes.
+    pub fn fits(&self, geometry: Geometry) -> bool {
         let fits = |(slot, stripe): (&u32, &Checksums)| {
             u64::from(*slot) < Geometry::MAX_SLOTS && stripe.length <= geometry.stripe
         };
-        if trailer.stripes.iter().all(fits) { Ok(trailer) } else { Err(Unreadable::Damaged) }
+        self.stripes.iter().all(fits)
     }
 
     /// Where it goes in the file: just after the last stripe.

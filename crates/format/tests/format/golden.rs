@@ -17,7 +17,7 @@ use sheaf_core::records::{MaintenanceOwner, Numbers, Purpose, Rendezvous};
 use sheaf_core::roster::Roster;
 use sheaf_core::{Boot, ByteRange, Checkpoint, Report, RunId, ServerId, Status};
 use sheaf_format::folder::{from_file, to_file};
-use sheaf_format::server::{CopyRecord, Stamp, Trailer, record};
+use sheaf_format::server::{CopyRecord, Receipt, Stamp, Trailer, record};
 use sheaf_format::{FormatError, Stored};
 
 use crate::samples::{self, GEOMETRY};
@@ -346,6 +346,16 @@ impl Golden {
         assert_eq!(Stamp::from_file(&stored).as_ref(), Ok(&stamp));
         let stored = self.read("trailer-record", &record::encode(&trailer, GEOMETRY.alignment));
         assert_eq!(Trailer::from_record(&stored, GEOMETRY).as_ref(), Ok(&trailer));
+        let id = trailer.object;
+        let receipts = [
+            Receipt::Wrote { after: Some((trailer.boot, 512)), added: trailer.clone() },
+            Receipt::Read(id, vec![0, 200]),
+            Receipt::Sealed(id),
+            Receipt::ReadAll(id),
+        ];
+        let mut file = Vec::new();
+        receipts.iter().for_each(|receipt| receipt.append_to(&mut file));
+        assert_eq!(Vec::from_iter(Receipt::all_in(&self.read("receipts-file", &file))), receipts);
         self.check("stamp", stamp);
         self.check("trailer", trailer);
     }

@@ -281,6 +281,13 @@ impl File {
         }
     }
 
+    /// All that is appended between two syncs is one write.
+    fn append(&mut self, bytes: &[u8]) {
+        let end = self.length();
+        let (start, unsynced) = self.dirty.pop_last().unwrap_or((end, Bytes::new()));
+        self.dirty.insert(start, [&unsynced, bytes].concat().into());
+    }
+
     fn read(&self, wanted: ByteRange) -> io::Result<Bytes> {
         if wanted.end > self.length() {
             return Err(ErrorKind::UnexpectedEof.into());
@@ -386,6 +393,32 @@ impl Disk for Mount {
         file.version = device.operations;
         file.write(offset, if outcome.is_ok() { bytes } else { &bytes[..bytes.len() / 2] });
         outcome
+    }
+
+    fn append(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let device = &mut *self.writable_device()?;
+        let room = device.capacity.map(|capacity| capacity.saturating_sub(device.folder.used()));
+        if room.is_some_and(|room| bytes.len() as u64 > room) {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        device.folder.file(name)?.append(bytes);
+        Ok(())
+    }
+
+    fn read_appended(&self, name: &str, most: usize) -> io::Result<Vec<u8>> {
+        Ok(self.read(name, 0, self.stat(name)?.length.min(most as u64))?.into())
+    }
+
+    fn shorten(&self, name: &str, length: u64) -> io::Result<()> {
+        let device = &mut *self.writable_device()?;
+        let file = device.folder.file(name)?;
+        for writes in [&mut file.durable, &mut file.dirty] {
+            writes.retain(|offset, _| *offset < length);
+            writes
+                .iter_mut()
+                .for_each(|(offset, bytes)| bytes.truncate((length - offset) as usize));
+        }
+        Ok(())
     }
 
     fn read(&self, name: &str, offset: u64, length: u64) -> io::Result<Bytes> {

@@ -38,6 +38,17 @@ pub trait Disk: Send + Sync + 'static {
     /// Writes into a file that exists, padding `bytes` with zeros to the alignment.
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
+    /// Adds `bytes` to the end of a file that exists, with no padding. They outlive this process, but need
+    /// not have reached the disk, so this is far cheaper than a write.
+    fn append(&self, _name: &str, _bytes: &[u8]) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// All that has been appended to a file, up to `most` bytes. A cache may answer.
+    fn read_appended(&self, _name: &str, _most: usize) -> io::Result<Vec<u8>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     /// Gives back the space beyond `length`, if the disk can. What was there may or may not remain.
     fn shorten(&self, _name: &str, _length: u64) -> io::Result<()> {
         Ok(())

@@ -22,7 +22,7 @@
 //! | `fault.hang-read` | every read blocks |
 
 use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -167,6 +167,16 @@ impl Disk for OsDisk {
         buffer[..bytes.len()].copy_from_slice(bytes);
         buffer[bytes.len()..padded].fill(0);
         file.write_all_at(&buffer[..padded], offset)
+    }
+
+    fn append(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        File::options().append(true).open(self.folder()?.join(name))?.write_all(bytes)
+    }
+
+    fn read_appended(&self, name: &str, most: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        File::open(self.folder()?.join(name))?.take(most as u64).read_to_end(&mut bytes)?;
+        Ok(bytes)
     }
 
     fn shorten(&self, name: &str, length: u64) -> io::Result<()> {

@@ -3,8 +3,10 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
+use sheaf_core::ObjectId;
 use sheaf_core::image::Part;
 use sheaf_core::message::server::{Confirm, Scrub, Seal};
+use sheaf_server::format::Kind;
 
 use crate::rig::{Running, STRIPE, Site, object};
 
@@ -43,7 +45,7 @@ impl Promises {
         }
     }
 
-    async fn are_kept_by(&self, server: &Running) -> bool {
+    async fn are_kept_by(&self, site: &Site, server: &Running) -> bool {
         let listed = server.inventory().await;
         let stripes = self.sealed.iter().flat_map(|part| {
             STRIPES.map(|(slot, length)| server.get(part.object.serial, slot, length))
@@ -53,8 +55,14 @@ impl Promises {
             && self.deleted.iter().all(|part| !listed.contains(&part.object))
             && server.health().await.position.index >= self.copied
             // Nor may a crash leave anything that passes for sealed and is not whole.
-            && server.ask(Scrub(listed)).await.0.is_empty()
+            && server.ask(Scrub(sealed_of(site, listed))).await.0.is_empty()
     }
+}
+
+/// A boot also lists the open objects that it has resumed, and promises nothing for those.
+fn sealed_of(site: &Site, mut listed: Vec<ObjectId>) -> Vec<ObjectId> {
+    listed.retain(|id| site.disk.names().contains(&Kind::Sealed.name(*id)));
+    listed
 }
 
 /// Runs from an empty disk for `operations`, cuts the power, and restarts. Says whether all
@@ -72,7 +80,7 @@ async fn survives(site: &Site, operations: u64, seed: u64) -> (bool, bool) {
     if seed.is_multiple_of(2) {
         // Only the process dies at first, and what the next one confirms is a promise too.
         let server = site.start().await;
-        let listed = server.inventory().await;
+        let listed = sealed_of(site, server.inventory().await);
         let found = (0..6).filter(|serial| listed.contains(&object(*serial)));
         let boot = promises.sealed.first().map(|part| part.boot);
         promises
@@ -83,7 +91,7 @@ async fn survives(site: &Site, operations: u64, seed: u64) -> (bool, bool) {
     site.disk.crash(seed);
     // Or the server would fetch again what it has lost.
     site.catalog.down.store(true, Relaxed);
-    (promises.are_kept_by(&site.start().await).await, cut_short)
+    (promises.are_kept_by(site, &site.start().await).await, cut_short)
 }
 
 /// How many crashes were tried, and how many of them broke a promise.

@@ -12,6 +12,7 @@ mod fences;
 mod folder;
 mod format;
 mod real;
+mod resuming;
 mod rig;
 mod sealing;
 mod stalls;

@@ -153,6 +153,7 @@ pub struct Running {
     pub link: Link,
     pub boot: Boot,
     pub serving: JoinHandle<SheafError>,
+    pub process: Arc<Server>,
     stripe: u64,
     host: Host,
     catalog: Arc<FlakyCatalog>,
@@ -167,13 +168,21 @@ impl Running {
         catalog: Arc<FlakyCatalog>,
     ) -> Result<Self, SheafError> {
         let ledger = Ledger::new(host, catalog.clone());
-        let server = Server::start(host, Arc::new(cluster.clone()), id, disk, ledger).await?;
+        let process = Server::start(host, Arc::new(cluster.clone()), id, disk, ledger).await?;
         let listener = host.listen_anywhere().unwrap();
         let address = listener.address();
-        let serving = host.task(server.serve(listener));
+        let serving = host.task(process.clone().serve(listener));
         let link = Link::dial(host, &address, Service::default(), seconds(600.0)).await.unwrap();
         let boot = link.call(&Probe).await.unwrap().boot;
-        Ok(Self { link, boot, serving, stripe: cluster.stripe, host: host.clone(), catalog })
+        Ok(Self {
+            link,
+            boot,
+            serving,
+            process,
+            stripe: cluster.stripe,
+            host: host.clone(),
+            catalog,
+        })
     }
 
     pub async fn ask<R: Request>(&self, request: R) -> R::Reply {
@@ -199,7 +208,7 @@ impl Running {
     }
 
     pub async fn write(&self, write: Write, bytes: Bytes) -> Result<Boot, ServerError> {
-        self.link.exchange(&write, vec![bytes]).await.unwrap().0
+        self.link.exchange(&write, vec![bytes]).await.unwrap().0.map(|stored| stored.boot)
     }
 
     /// Writes a stripe as the library does.

@@ -27,7 +27,7 @@ use sheaf_core::image::Part;
 use sheaf_core::message::Request;
 use sheaf_core::message::server::{
     Confirm, Confirmation, CopyPosition, ExpectServer, Fence, Health, LocateCopy, MAX_BATCH,
-    PartErrors, Probe, Replicate, Scrub, Seal, ServerError, Testify,
+    PartErrors, Probe, ReadBack, Replicate, Scrub, Seal, ServerError, Testify,
 };
 use sheaf_core::numbers::Confirmers;
 use sheaf_core::placement::Placement;
@@ -376,6 +376,17 @@ impl Servers {
     pub async fn scrub(&self, parts: impl Iterator<Item = Part>) -> UnconfirmedParts {
         let scrub = |parts: Vec<Part>| Scrub(parts.iter().map(|part| part.object).collect());
         self.check(parts, scrub, |_, errors| errors, Duration::ZERO).await
+    }
+
+    /// As [`Self::scrub`], without the stripes that have been read for `attempt` already.
+    pub async fn read_back(
+        &self,
+        attempt: AttemptId,
+        parts: impl Iterator<Item = Part>,
+    ) -> UnconfirmedParts {
+        let objects_of = |parts: Vec<Part>| parts.iter().map(|part| part.object).collect();
+        let request = |parts| ReadBack { attempt, objects: objects_of(parts) };
+        self.check(parts, request, |_, errors| errors, Duration::ZERO).await
     }
 
     /// Sends each server a `request` about its `parts`, and gives those that it does not confirm.

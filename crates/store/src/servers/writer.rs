@@ -14,14 +14,15 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use sheaf_core::durable::BootsOfPart;
 use sheaf_core::extents::Extents;
 use sheaf_core::hedge::{AfterRefusal, OutOfTouch, RefusedStripe};
 use sheaf_core::image::{Blob, Group, Part, Stripe};
-use sheaf_core::message::server::{ServerError, Write};
+use sheaf_core::message::server::{ServerError, Stored, Write};
 use sheaf_core::placement::Ticket;
 use sheaf_core::quorum::{Copies, Quorums};
 use sheaf_core::roster::Roster;
-use sheaf_core::{Boot, ObjectId, ServerId, SheafError, Status, timeouts};
+use sheaf_core::{ObjectId, ServerId, SheafError, Status, timeouts};
 use sheaf_net::{Bulk, LinkError};
 
 use super::Servers;
@@ -30,19 +31,15 @@ use super::placing::Placing;
 use super::remote::EarlySeal;
 use crate::{Progress, SegmentWriter, Untaken};
 
-/// Marks a part whose server restarted between two writes. No server has this boot, so none will
-/// seal the part.
-const MIXED_BOOTS: Boot = Boot(0);
-
 /// What came of one request to write.
-type Answer = Result<Result<Boot, ServerError>, LinkError>;
+type Answer = Result<Result<Stored, ServerError>, LinkError>;
 
 /// What one server has been sent of the object.
 #[derive(Default)]
 struct Sent {
     slots: u32,
     bytes: u64,
-    boot: Option<Boot>,
+    boots: BootsOfPart,
     /// The lasting error that it has answered with, if any. It is then sent nothing more.
     error: Option<ServerError>,
     /// The bytes that it had stored when it was last [tried again](Writer::try_slow_servers_again).
@@ -50,10 +47,9 @@ struct Sent {
 }
 
 impl Sent {
-    fn note_stored(&mut self, bytes: u64, boot: Boot) {
+    fn note_stored(&mut self, bytes: u64, stored: Stored) {
         self.bytes += bytes;
-        self.boot =
-            Some(if self.boot.is_none_or(|first| first == boot) { boot } else { MIXED_BOOTS });
+        self.boots.note(stored);
     }
 }
 
@@ -251,9 +247,9 @@ impl Writer {
                 && !self.servers.is_down(server)
         };
         let placement = self.servers.placement.lock();
-        // All that the object has on a server that has restarted under it must be moved later.
+        // All that the object has on a server that has lost some of it must be moved later.
         let has_restarted =
-            |server| sent.get(&server).is_some_and(|sent| sent.boot == Some(MIXED_BOOTS));
+            |server| sent.get(&server).is_some_and(|sent| sent.boots.has_lost_writes());
         let is_quiet = |server| self.servers.peer(server).is_ok_and(|peer| peer.is_quiet(now));
         let is_in_doubt = |server| is_quiet(server) || out_of_touch.doubts(server, now);
         let preferred = |server| usable(server) && !has_restarted(server) && !is_in_doubt(server);
@@ -282,11 +278,11 @@ impl Writer {
             let offset = u64::from(slot) * self.servers.cluster.stripe;
             let request = Write { object, offset, client: self.servers.client };
             match self.send(server, &request, bytes, checksum).await? {
-                Ok(Ok(boot)) => {
+                Ok(Ok(stored)) => {
                     self.out_of_touch.lock().stored(server);
                     timed.note_answer();
-                    self.servers.peer(server).inspect(|peer| peer.note_boot(boot)).ok();
-                    self.note(server, |sent| sent.note_stored(length, boot));
+                    self.servers.peer(server).inspect(|peer| peer.note_boot(stored.boot)).ok();
+                    self.note(server, |sent| sent.note_stored(length, stored));
                     self.progress.note_stored(length);
                     return Ok(Some(stripe));
                 }
@@ -442,7 +438,8 @@ impl SegmentWriter for Writer {
 
     async fn close(&self) -> Result<Vec<Part>, SheafError> {
         let part = |(&server, sent): (&ServerId, &Sent)| {
-            Some(Part { server, object: self.object, boot: sent.boot?, bytes: sent.bytes })
+            let (boot, bytes) = sent.boots.claim()?;
+            Some(Part { server, object: self.object, boot, bytes })
         };
         Ok(self.sent.lock().iter().filter_map(part).collect())
     }

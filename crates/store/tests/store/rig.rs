@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use sheaf_core::cluster::ServerConfig;
 use sheaf_core::image::{Blob, Part};
 use sheaf_core::message::server::{
-    ExpectServer, Fence, Health, PartErrors, Probe, Read, Seal, SealOwn, ServerError, Write,
+    ExpectServer, Fence, Health, PartErrors, Probe, Read, Seal, SealOwn, ServerError, Stored, Write,
 };
 use sheaf_core::{AttemptId, Boot, ByteRange, Call, Cluster, Epoch, ObjectId, RunId, ServerId};
 use sheaf_net::testing::TestMachine;
@@ -107,12 +107,15 @@ impl Disk {
                 let in_touch = disk.lacks_catalog.wait_until(|lacks| !lacks);
                 disk.host.timeout(SUSPECT_AFTER, in_touch).await.ok_or(ServerError::OutOfTouch)?;
                 if bulk.is_empty() {
-                    return Ok(Boot(1));
+                    return Ok(Stored { boot: Boot(1), ..Stored::default() });
                 }
                 disk.until_working().await;
                 let copy = Bytes::copy_from_slice(&bulk);
-                disk.stripes.lock().insert((request.object, request.offset), copy);
-                Ok(Boot(1))
+                let mut stripes = disk.stripes.lock();
+                stripes.insert((request.object, request.offset), copy);
+                let of_object = stripes.iter().filter(|((object, _), _)| *object == request.object);
+                let taken = of_object.map(|(_, stripe)| stripe.len() as u64).sum();
+                Ok(Stored { boot: Boot(1), taken, follows: None })
             })
             .on(|disk, Incoming::<Read> { request, .. }| async move {
                 disk.until_working().await;

@@ -173,6 +173,9 @@ impl Disk for WatchedDisk {
         space() -> Option<Space>;
         list(visit: &mut dyn FnMut(&str)) -> io::Result<()>;
         create(name: &str) -> io::Result<()>;
+        append(name: &str, bytes: &[u8]) -> io::Result<()>;
+        read_appended(name: &str, most: usize) -> io::Result<Vec<u8>>;
+        shorten(name: &str, length: u64) -> io::Result<()>;
         stat(name: &str) -> io::Result<Stat>;
         sync(name: &str) -> io::Result<()>;
         rename(from: &str, to: &str) -> io::Result<()>;

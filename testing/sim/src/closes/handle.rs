@@ -276,7 +276,8 @@ impl Program {
         self.check_time(span, result.as_ref().err());
         if result.is_ok() && world.cluster.folder.is_none() {
             // Any open of the round may have committed the newest, but only since this one has written.
-            let assured = Assured { read: self.round.began, sealed: self.round.began };
+            let assured =
+                Assured { read: self.round.began, writer: None, sealed: self.round.began };
             check_durability(world, &self.host, record, assured);
         }
         let checked = match result {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sheaf_core::{Cluster, ServerId};
+use sheaf_core::{AttemptId, Cluster, ServerId};
 
 pub use self::time_limits::{Ended, LONGEST_CALL};
 use crate::site::Site;
@@ -85,14 +85,18 @@ pub struct FaultLog {
     failed_disks: Mutex<BTreeMap<ServerId, Duration>>,
     /// A server for each bit that has flipped in its stamp.
     rotted_stamps: Mutex<Vec<Site>>,
+    /// For each bit that has flipped in a synced object, its server and the attempt that wrote it.
+    rotted_objects: Mutex<Vec<(Site, AttemptId)>>,
 }
 
 /// Up to when a save must have noticed the losses of its servers. A later loss is one of those that its
 /// checkpoint must survive.
 #[derive(Clone, Copy)]
 pub struct Assured {
-    /// For rot. A save reads every part of its checkpoint once, after its first round of syncs.
+    /// For rot. A save reads what it inherits once, after its first round of syncs.
     pub read: Duration,
+    /// The save, if it has just ended. It reads each of its own stripes once, after the first sync of that stripe.
+    pub writer: Option<AttemptId>,
     /// For all else.
     pub sealed: Duration,
 }
@@ -118,6 +122,7 @@ impl FaultLog {
             starts: Mutex::default(),
             failed_disks: Mutex::default(),
             rotted_stamps: Mutex::default(),
+            rotted_objects: Mutex::default(),
         }
     }
 
@@ -233,6 +238,11 @@ impl FaultLog {
         self.rotted_stamps.lock().push(site);
     }
 
+    /// Notes that a bit has flipped in what `writer` has had synced.
+    pub fn note_rotted_object(&self, site: Site, writer: AttemptId) {
+        self.rotted_objects.lock().push((site, writer));
+    }
+
     /// Whether both copies of a server's stamp may have rotted, without which it does not start.
     pub fn may_lack_stamp(&self, site: Site) -> bool {
         self.rotted_stamps.lock().iter().filter(|other| **other == site).count() > 1
@@ -245,8 +255,10 @@ impl FaultLog {
 
     /// The failure domains that may have lost something of a checkpoint, although it was `assured`.
     pub fn losses_after(&self, assured: Assured) -> BTreeSet<Domain> {
+        let rotted = self.rotted_objects.lock();
+        let has_hit_writer = |site| assured.writer.is_some_and(|it| rotted.contains(&(site, it)));
         self.domains(|fault| match fault.effect {
-            Effect::Rotted => fault.from >= assured.read,
+            Effect::Rotted => fault.from >= assured.read || has_hit_writer(fault.site),
             Effect::Lost => fault.from >= assured.sealed,
             _ => false,
         })

@@ -1,0 +1,42 @@
+# A save on servers has no phases
+
+## The problem
+
+A save was written, then sealed, then read back. With disks that read as fast as they write, half of its time was the read-back.
+A fault in that half cost 12 to 43 s of a save of 33 s, since no reading outlived a broken link, and no open object outlived its server's process.
+One orderly rolling restart had a save written three times, and failed it on disks of the guide's size.
+
+## What was built
+
+**Servers read by themselves.** Twice a second a server takes up to 16 objects with the most unread stripes, syncs each, and reads those stripes.
+It remembers what it has read for each attempt. The coordinator's request, `ReadBack`, reads only the rest, so asking again costs nothing.
+No message is added, and the root does no more than before.
+
+**Receipts.** Before it answers a write, a server appends about 150 bytes to a file of that attempt, through the page cache. It adds a receipt for each seal
+and each stripe that it has read, and syncs the file twice a second. The next boot resumes the open objects from these, and writers go on under the same names.
+So SIGKILL loses nothing, and a loss of power only the objects that were written in the last second. SIGTERM syncs all first.
+
+**Only the writer can tell whether a resumed object is whole.** Counting bytes is not enough: a hedged write that nobody heard of, or later writes, could make up for one that is lost.
+So each answer says how far the object has come, and what the boot began with. The writer names the last boot only if each began with all that the one before had answered (`core/durable/boots.rs`).
+
+**A rebuild races the return** of the servers that it does without, and a server that is away is not given up while others are still waited for.
+
+## Options that lost
+
+| option | why not |
+| --- | --- |
+| The coordinator has each finished task sealed and read | a message for each task and server. A strand is one task for the whole save, so nothing would overlap |
+| The writer has each segment sealed as it ends | the same, from the nodes |
+| Writes name the objects that have ended, for the server to seal | no further messages, but no use for strands. It would save a server about 1,100 seals at the end of the full size, where a sixteenth measured 0.1 to 0.6 s for all its seals |
+| Seal on SIGTERM, as was first planned | a sealed object takes no more writes, so each restart would rule its server out for every running segment, and groups would narrow in a roll. It does nothing for SIGKILL |
+| A new object for each boot, or for each second | parts would grow with time, to one a stripe |
+| The coordinator polls for what has been read, in place of receipts | keeps no open object through a restart |
+
+These were reasoned, and not built.
+
+## What went wrong on the way
+
+- **Rounds with a barrier.** A round first waited for all its objects, so the disk read nothing during the syncs. On disks of 3 MB/s each way, 6.6 s were left after a transfer of 34 s. Rounds now overlap.
+- **Healthy disks were called hung.** At 3 MB/s each step of a sync queues behind four stripes, and the whole took over 4 s. A sync that nobody waits for now counts as a stall only once a seal has come.
+- **Receipts ate the reserve**, as a test with stripes of 64 bytes showed. They now wait in memory while the disk is full.
+- I first feared millions of parts at the full size. A writer keeps to 27 servers, so there are about 440,000.
