@@ -156,8 +156,6 @@ pub enum Scenario {
     OneRoll,
     /// A node is cut off from the aggregators, which must go on with the other nodes.
     SilentNode,
-    /// As `SilentNode`, where the save gets no time of its own for reading back.
-    TimedSilentNode,
     /// A job's nodes are out in turn, or their connections are reset or stuck, or one of them dies.
     Outages,
     /// A node loses power as it sends something, and is back just before it would be given up.
@@ -409,9 +407,7 @@ pub fn simulate(
         }
         _ if has_long_calls => cluster = scripted::long_calls::cluster(&rng),
         Scenario::Crawling => cluster = scripted::crawling::cluster(&rng),
-        Scenario::SilentNode | Scenario::TimedSilentNode => {
-            cluster = scripted::silent_node::cluster(&rng)
-        }
+        Scenario::SilentNode => cluster = scripted::silent_node::cluster(&rng),
         _ => {}
     }
     let needs_aggregators = matches!(

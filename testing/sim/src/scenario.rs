@@ -134,8 +134,8 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
             return rolling_restart::play(world, host, scenario).await;
         }
         Scenario::UnsealedDraft => return crate::scripted::unsealed_draft::play(world, host).await,
-        Scenario::SilentNode | Scenario::TimedSilentNode => {
-            return silent_node::play(world, host, scenario).await;
+        Scenario::SilentNode => {
+            return silent_node::play(world, host).await;
         }
         Scenario::Outages => return outages::play(world).await,
         Scenario::Reboot => return outages::reboot(world).await,

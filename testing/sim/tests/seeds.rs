@@ -81,7 +81,7 @@ fn a_save_of_minutes_takes_no_longer_than_a_restart() {
     holds_but_for(Scenario::TimedLongCalls, 10, Failure(Promise::Progress, "a call took"));
 }
 
-/// About one seed in eight shows it.
+/// About one seed in twelve shows it.
 #[test]
 #[should_panic = "known issue"]
 fn calls_of_minutes_need_no_more_room_than_their_bytes_and_parity() {
@@ -145,12 +145,6 @@ fn a_draft_survives_a_lost_disk_after_a_loss_of_power_before_a_seal() {
 #[test]
 fn a_silent_node_holds_up_only_its_own_cells() {
     holds(SilentNode, 50, "revoked");
-}
-
-#[test]
-#[should_panic = "known issue"]
-fn a_save_ends_as_soon_as_a_silent_nodes_own_cells_are_written() {
-    holds_but_for(Scenario::TimedSilentNode, 10, Failure(Promise::Progress, "after its syncs"));
 }
 
 #[test]

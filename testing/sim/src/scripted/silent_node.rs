@@ -8,10 +8,10 @@ use sheaf_core::Cluster;
 use sheaf_net::{Host, Step};
 
 use super::{in_blocks, next_seal, run};
+use crate::Promise;
 use crate::pattern::File;
 use crate::rng::SharedRng;
 use crate::world::{Condition, Site, Trigger, World, plain_cluster};
-use crate::{Promise, Scenario};
 
 const NODES: u64 = 8;
 /// With these, a save without a fault writes for eight seconds, or one for each node.
@@ -20,14 +20,12 @@ const FOR_A_STRIPE: Duration = Duration::from_millis(64);
 const CUT: Duration = Duration::from_secs(18);
 /// One second for the node's own bytes, two for an aggregator's longest back-off, and one to spare.
 const AFTER_THE_CUT: Duration = Duration::from_secs(4);
-/// All stripes are read back after the syncs, which takes the disks as long as they took to write them.
-const READ_BACK: Duration = Duration::from_secs(8);
 
 pub fn cluster(rng: &SharedRng) -> Cluster {
     plain_cluster(10, rng.within(1..=3) as u16, 1, 2048)
 }
 
-pub async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
+pub async fn play(world: &Arc<World>, host: &Host) {
     world.set_latency(Duration::from_micros(100));
     world.servers().into_iter().for_each(|site| world.throttle(site, FOR_A_STRIPE));
     let file = File::dense("climate", STRIPES * world.cluster.stripe);
@@ -53,9 +51,7 @@ pub async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         world.violate(Promise::Progress, format!("the save was synced {took:?} after the cut"));
     }
     let reading = ended.saturating_sub(sealed);
-    let for_reading =
-        if scenario == Scenario::TimedSilentNode { Duration::ZERO } else { READ_BACK };
-    if took + reading > AFTER_THE_CUT + for_reading {
+    if took + reading > AFTER_THE_CUT {
         world.violate(Promise::Progress, format!("the save ended {reading:?} after its syncs"));
     }
 }
