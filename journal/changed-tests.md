@@ -790,3 +790,14 @@ The tasks of `slurm/rig.py` now meet at a fresh place in each launch. No check h
 | `no_crash_breaks_a_promise` | it took every object that a new boot lists for sealed. A boot now lists the open objects that it has resumed too, so the test goes by the files' names. `whenever_a_boot_ends_a_seal_after_it_vouches_for_every_answered_write` covers those. No second reader | the same for sealed objects |
 | `two_short_outages_in_turn_leave_no_room` | it struck at the first read, which now comes in the first second. It also waits until eight ninths are written, and must hold | as late as before |
 | `silent-node`, `timed-silent-node` | the first gave a save 8 s to read back, and the second, which gave none, was expected to fail. Only the second is left, under the first's name, and it must hold | stricter |
+
+## One restart
+
+| test | what changed | what is as strict |
+| --- | --- | --- |
+| `offers_find_every_want_once_however_pieces_overlap` | it goes through `Offers`, which now resumes them | it also checks each want's position, and holes in the band |
+| `each_segment_is_in_one_task_whole` | tasks come by reader, so it sorts the segments before it compares them | the same test |
+| `layers_are_painted_oldest_first_…` | a node keeps five pages of half the size, so two rounds need one node and not four | the same outline of passes |
+| `cells_with_more_pieces_than_a_page_…` | a page has at most 1,024 pieces, and not 2,048 | the lower limit |
+| `late_bytes_of_an_earlier_pass_…` | a stroke has marks in place of extents | the same test |
+| `runs_are_long_if_a_window_of_the_file_has_few` | deleted with the chooser that it tested | none is needed |

@@ -128,8 +128,11 @@ impl Even<'_> {
         let nodes = self.job.nodes as usize;
         let ScatterPlan { paintings, .. } = scatter::plan(cluster, nodes, &image, &cells)?;
         let pages: Vec<_> = paintings.iter().flat_map(|it| it.pages.iter()).collect();
-        let tasks: Vec<_> = paintings.iter().flat_map(|it| &it.tasks).collect();
-        let opens: usize = tasks.iter().map(|task| task.members().count()).sum();
+        let homes = vec![None; cluster.aggregators.len()];
+        let tasks: Vec<_> = paintings.iter().flat_map(|it| it.place([].iter(), &homes)).collect();
+        let surveys = paintings.iter().flat_map(|it| it.surveys([].iter()));
+        let surveyed: usize = surveys.map(|band| band.members().count()).sum();
+        let opens = surveyed + tasks.iter().map(|task| task.image.layers.len()).sum::<usize>();
         let groups = Groups::of(nodes);
         let is_peer = |to: &NodeId| [NodeId(0), *to].contains(&groups.relay(NodeId(0), *to));
         Some(Scattered {

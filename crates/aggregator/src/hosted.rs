@@ -80,7 +80,9 @@ impl Drop for Reservation {
 fn is_large(request: &RunTask, stripe: u64) -> bool {
     let inherited = match &*request.task {
         Task::Save(cell) => cell.image.estimated_bytes(),
-        Task::Load(_) | Task::Check(_) | Task::Scatter(..) | Task::Clear(..) => 0,
+        Task::Load(_) | Task::Check(_) | Task::Scatter(..) | Task::Survey(..) | Task::Clear(..) => {
+            0
+        }
         Task::Rebuild(..) | Task::Inherit(_) | Task::ReadBack(_) => return true,
     };
     request.goal.saturating_add(inherited) > stripe / 2

@@ -1,5 +1,6 @@
 //! How an aggregator inside a job reaches the node that it runs on: by direct calls, with no socket.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -7,14 +8,25 @@ use bytes::Bytes;
 use sheaf_core::memory::NoMemory;
 use sheaf_core::message::aggregator::TaskResult;
 use sheaf_core::message::job::{List, Listed, Node, Stale};
-use sheaf_core::message::post::{PaintRank, Pass};
+use sheaf_core::message::post::Pass;
 use sheaf_core::message::rank::{RunStrand, StrandBytes};
 use sheaf_core::message::share::{NotMoved, Share};
+use sheaf_core::scatter::Marks;
 use sheaf_core::strands::Crew;
 use sheaf_core::{AttemptId, ObjectId, Rank};
 use sheaf_net::Buffer;
 
 use crate::post::Post;
+
+/// Bytes of one pass of a scattered restart, which have reached the node of their ranks.
+pub struct Coat {
+    /// The pass.
+    pub pass: Pass,
+    /// The bytes.
+    pub bytes: Bytes,
+    /// What each rank takes, and from which position in those.
+    pub ranks: BTreeMap<Rank, Marks<u32>>,
+}
 
 /// The leader in whose process an aggregator runs. A method that is named after a request answers
 /// as that does over a link. Each may be dropped at any `await`. The caller has made room for the bytes.
@@ -34,13 +46,11 @@ pub trait LocalNode: Send + Sync {
     /// The reverse of [`Self::take`].
     async fn give(&self, share: Share, bytes: Bytes) -> Result<(), NotMoved>;
 
-    /// Gives `rank` the `bytes` of some strokes.
-    async fn paint(
-        &self,
-        rank: Rank,
-        request: PaintRank,
-        bytes: Vec<Bytes>,
-    ) -> Result<(), NotMoved>;
+    /// A buffer of which the ranks are to copy so many `shared` bytes.
+    fn slot(&self, length: usize, shared: usize) -> Result<Buffer, NoMemory>;
+
+    /// Has the ranks take their bytes of the `coats`.
+    async fn paint(&self, attempt: AttemptId, coats: Vec<Coat>) -> Result<(), NotMoved>;
 
     /// Has the ranks fill all their pieces with zeros, and gives how many bytes that is.
     async fn clear(&self, attempt: AttemptId, pass: Pass) -> Result<u64, NotMoved>;

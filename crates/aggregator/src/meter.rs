@@ -57,7 +57,9 @@ impl Meter {
     pub fn begin(&self, request: &RunTask) -> MeteredTask {
         let kind = match *request.task {
             Task::Save(_) | Task::Check(_) | Task::Inherit(_) | Task::ReadBack(_) => TaskKind::Save,
-            Task::Load(_) | Task::Scatter(..) | Task::Clear(..) => TaskKind::Load,
+            Task::Load(_) | Task::Scatter(..) | Task::Survey(..) | Task::Clear(..) => {
+                TaskKind::Load
+            }
             Task::Rebuild(..) => TaskKind::Rebuild,
         };
         let key = (request.attempt, kind);

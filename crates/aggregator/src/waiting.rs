@@ -36,7 +36,7 @@ fn footprint(task: &Task) -> usize {
     });
     match task {
         Task::Rebuild(segment, lost, ..) => cell + segment.footprint() + lost.len() * 64,
-        Task::Scatter(_, _, pages) => cell + pages.iter().count() * 16,
+        Task::Scatter(.., pages) | Task::Survey(.., pages) => cell + pages.iter().count() * 32,
         Task::Inherit(segments) | Task::ReadBack(segments) => {
             segments.iter().map(|segment| segment.footprint()).sum()
         }

@@ -4,19 +4,18 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join;
 use sheaf_core::arrays::{Contents, Inventory, Unheld};
 use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
 use sheaf_core::folder::Format;
 use sheaf_core::image::{Manifest, Root, Segment};
 use sheaf_core::layers::stack;
-use sheaf_core::message::aggregator::{Done, Task};
+use sheaf_core::message::aggregator::Done;
 use sheaf_core::message::post::Pass;
 use sheaf_core::numbers::is_out_of_service;
 use sheaf_core::overlap;
 use sheaf_core::plan::Domains;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
-use sheaf_core::scatter;
 use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
 use sheaf_core::{
     AttemptId, Checkpoint, FileName, Outcome, Phases, Report, SheafError, Status, timeouts,
@@ -43,14 +42,6 @@ async fn keep_pinging(context: &Context, tree: &dyn JobTree, retry: RetryPolicy<
         context.host.sleep(timeouts::tree_ping(&context.cluster)).await;
         retry.watch(tree.ping()).await;
     }
-}
-
-/// Whether all these `segments` are known to have long runs. Tasks deal with an index that cannot be read.
-async fn have_long_runs(context: &Context, root: &Root, segments: Vec<Segment>) -> bool {
-    let (reader, cluster) = (context.reader(root), &context.cluster);
-    let indexes = try_join_all(Vec::from_iter(segments.iter().map(|it| reader.entries(it))));
-    let indexes = context.host.timeout(timeouts::link_silence(cluster), indexes).await;
-    matches!(indexes, Some(Ok(all)) if all.iter().all(|it| scatter::has_long_runs(cluster, it)))
 }
 
 /// By how much the `declared` bytes have shrunk in their `segments`. Those also store what was compacted.
@@ -354,23 +345,32 @@ impl<'a> RunningCall<'a> {
         let image = self.attempt.manifest(&kept.root).await?;
         // The read may be running again after a repair. Each earlier pass has used up an epoch.
         let first_pass = Pass(self.attempt.last_epoch.0 + 1);
-        let samples = Vec::from_iter(scatter::samples(&image).into_iter().cloned());
-        let are_long = have_long_runs(self.attempt.context, &kept.root, samples);
-        let passes =
-            self.planner().load(summary.sketch, kept.size, image, first_pass, are_long).await;
-        let is_scattered = |planned: &PlannedTask| matches!(*planned.task, Task::Scatter(..));
-        if passes.iter().any(|pass| pass.tasks.iter().any(is_scattered)) {
+        let passes = self.planner().load(summary.sketch, kept.size, image, first_pass).await;
+        if passes.iter().any(|pass| pass.surveyed.is_some()) {
             // Nodes that get no task may still have to relay, or to keep a page.
             self.attempt.pool.introduce_all().await;
         }
         let mut phases = Phases::default();
-        for LoadPass { tasks, moves } in passes {
+        for LoadPass { mut tasks, surveyed, moves } in passes {
+            if let Some(surveyed) = surveyed {
+                let readers = self.attempt.aggregators_in_line();
+                let mut found = self.survey(&surveyed.surveys(None, &readers)).await?;
+                found.extend(self.survey(&surveyed.surveys(Some(&found), &readers)).await?);
+                tasks = surveyed.tasks(&found, &self.attempt.aggregators_in_line());
+            }
             self.transfer(&tasks, moves).await?;
             phases.plan += self.attempt.report.phases.plan;
             phases.transfer += self.attempt.report.phases.transfer;
         }
         self.attempt.report.phases = phases;
         Ok(Contents::default())
+    }
+
+    async fn survey(&mut self, tasks: &[PlannedTask]) -> Result<Vec<Done>, SheafError> {
+        if tasks.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.attempt.dispatch(tasks, self.domains).await?.into_iter().collect()
     }
 
     fn planner(&self) -> Planner<'_> {

@@ -16,7 +16,7 @@ use sheaf_core::codec::encode;
 use sheaf_core::message::Request;
 use sheaf_core::message::aggregator::{
     AggregatorError, Appoint, CheckGrant, CheckMembersGrant, Done, GrantStatus, Introduce,
-    IntroduceMember, NotPassedOn, PassOn, RunTask, Task,
+    IntroduceMember, NotPassedOn, PassOn, RunTask,
 };
 use sheaf_core::message::job::Node;
 use sheaf_core::message::watch::ProbeAggregator;
@@ -214,7 +214,7 @@ impl AggregatorPool {
 
     /// Has the aggregator at `index` run a task. Dropping the future withdraws the task.
     pub async fn run_task(&self, index: usize, request: RunTask) -> Result<Done, AggregatorError> {
-        if let (Some(leaders), Task::Scatter(..)) = (&self.leaders, &*request.task) {
+        if let Some(leaders) = self.leaders.as_ref().filter(|_| request.task.uses_pages()) {
             // A leader that was missed could otherwise keep no page, however often the task is tried.
             leaders.introduce_rest().await;
         }

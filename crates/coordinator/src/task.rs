@@ -17,6 +17,8 @@ pub struct PlannedTask {
     pub stats: CellStats,
     /// If the task is for the bytes of one node, the fingerprint of all that node's pieces.
     pub owner: Option<Fingerprint>,
+    /// The aggregator in whose queue it starts, if the planner has chosen that.
+    pub first_in_line: Option<usize>,
 }
 
 impl PlannedTask {
@@ -29,7 +31,7 @@ impl PlannedTask {
     ) -> Self {
         let cell =
             Cell { range, nodes: std::mem::take(&mut stats.nodes), image, in_strands: false };
-        Self { task: Arc::new(kind(cell)), stats, owner: None }
+        Self { task: Arc::new(kind(cell)), stats, owner: None, first_in_line: None }
     }
 
     /// As [`Self::for_range`], for the bytes of one node.
@@ -51,7 +53,12 @@ impl PlannedTask {
         let part = |range| {
             let image = cell.image.cut_to(range);
             let task = Arc::new(kind(Cell { range, nodes: cell.nodes.clone(), image, ..*cell }));
-            Self { task, stats: self.stats.share(cell.range, range), owner: self.owner }
+            Self {
+                task,
+                stats: self.stats.share(cell.range, range),
+                owner: self.owner,
+                first_in_line: None,
+            }
         };
         ranges.into_iter().map(part).collect()
     }
@@ -60,7 +67,7 @@ impl PlannedTask {
     pub fn on_servers(task: Task) -> Self {
         let bytes = if let Task::Rebuild(segment, ..) = &task { segment.bytes } else { 0 };
         let stats = CellStats { bytes, ..CellStats::default() };
-        Self { task: Arc::new(task), stats, owner: None }
+        Self { task: Arc::new(task), stats, owner: None, first_in_line: None }
     }
 
     /// A task that takes what `segment` has `lost` from the ranks again, if this one has saved it.
@@ -75,7 +82,7 @@ impl PlannedTask {
         let all = ByteRange::at(0, self.stats.bytes.max(1));
         let stats = self.stats.share(all, ByteRange::at(0, lost_bytes));
         let task = Arc::new(Task::Rebuild(segment.clone(), lost.clone(), Some(cell)));
-        Some(Self { task, stats, owner: self.owner })
+        Some(Self { task, stats, owner: self.owner, first_in_line: None })
     }
 
     /// The bytes that the task writes, if it is a save.

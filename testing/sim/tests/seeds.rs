@@ -96,7 +96,7 @@ fn a_save_that_waits_for_a_dead_jobs_room_goes_on_when_other_room_comes() {
 #[test]
 fn every_promise_holds_in_restarts_on_other_grids() {
     let listed = "\
-        scattered, updates scattered, cleared before scattering, letters relayed, revoked, \
+        surveyed, scattered, updates scattered, cleared before scattering, letters relayed, revoked, \
         granted through deputies, fault Kill, fault Pause, status Ok, status PeerLost, \
         injected at Step(RankCopying), injected at Step(WindowFilled)";
     holds(Scenario::Regrid, SEEDS / 24, &format!("{listed}, fault Cut"));

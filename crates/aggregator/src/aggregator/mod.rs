@@ -10,9 +10,7 @@ use parking_lot::Mutex;
 use sheaf_core::message::aggregator::{
     AggregatorError, CheckGrant, Done, GrantStatus, Introduce, RunTask, Task,
 };
-use sheaf_core::message::post::Pass;
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
-use sheaf_core::scatter::Groups;
 use sheaf_core::{NodeId, SheafError, Status, timeouts};
 use sheaf_net::{Incoming, Link, Step};
 use sheaf_store::OthersWait;
@@ -138,7 +136,10 @@ impl Aggregator {
         counter: ByteCounter,
     ) -> Result<Done, AggregatorError> {
         let holders = nodes.holders(&request.task);
-        let (_counted, turn) = self.admit(request, nodes, &holders, &counter).await?;
+        // A leader's letters find a way round a node that it cannot reach itself.
+        let goes_round = self.home.post.is_some() && request.task.uses_pages();
+        let needed = if goes_round { &[] } else { &holders[..] };
+        let (_counted, turn) = self.admit(request, nodes, needed, &counter).await?;
         self.make_room_for_links();
         let is_confined = nodes.stalls.is_confined(request.attempt);
         let resources = Arc::new(self.resources.for_run(request.attempt.run, is_confined));
@@ -155,6 +156,7 @@ impl Aggregator {
                     counter.clone(),
                 )
             };
+            let scattering = || self.scattering(&resources, request, nodes, &counter);
             if let Some(task) = StrandedTask::of(&resources, request, nodes, &counter) {
                 return task.run(&walker).await;
             }
@@ -162,10 +164,8 @@ impl Aggregator {
                 Task::Save(cell) => save::save(walker(cell).into(), request, 0).await,
                 Task::Load(cell) => load::load(walker(cell).into()).await,
                 Task::Check(cell) => save::check(walker(cell).into()).await,
-                Task::Scatter(cell, pass, pages) => {
-                    let scattering = self.scattering(&resources, request, nodes, *pass, &counter);
-                    scattering.scatter(cell, pages).await
-                }
+                Task::Scatter(cell, pass, pages) => scattering().scatter(cell, *pass, pages).await,
+                Task::Survey(cell, grain, pages) => scattering().survey(cell, *grain, pages).await,
                 Task::Inherit(segments) => {
                     let progress = |bytes| counter.note_progress(bytes);
                     let unsynced = self.resources.storage().inherit(request, segments, &progress);
@@ -176,11 +176,7 @@ impl Aggregator {
                     self.resources.storage().read_back(request, segments, &progress).await?;
                     Ok(Done::default())
                 }
-                Task::Clear(_, pass) => {
-                    self.scattering(&resources, request, nodes, *pass, &counter)
-                        .clear(&holders)
-                        .await
-                }
+                Task::Clear(_, pass) => scattering().clear(&holders, *pass).await,
                 Task::Rebuild(segment, lost, cell) => {
                     let ranks = cell.as_ref().map(|cell| FromRanks::new(walker(cell)));
                     let reader = resources.server_reader(request, self.others_have_tasks(nodes));
@@ -272,7 +268,6 @@ impl Aggregator {
         resources: &Arc<Resources>,
         request: &RunTask,
         nodes: &Arc<Nodes>,
-        pass: Pass,
         counter: &ByteCounter,
     ) -> Arc<Scattering> {
         let outside = || Post::outside(&resources.host, &resources.cluster, nodes.clone());
@@ -281,8 +276,7 @@ impl Aggregator {
             post: self.home.post.clone().unwrap_or_else(outside),
             reader: self.resources.reader(request, self.others_have_tasks(nodes)),
             attempt: request.attempt,
-            pass,
-            groups: Groups::of(nodes.count()),
+            nodes: nodes.clone(),
             counter: counter.clone(),
             done: Mutex::default(),
         })

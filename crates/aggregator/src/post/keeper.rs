@@ -11,19 +11,21 @@ use parking_lot::Mutex;
 use sheaf_core::memory::MemoryPlan;
 use sheaf_core::message::aggregator::AggregatorError;
 use sheaf_core::message::post::{Content, Letter, MAX_REPLY_PIECES, Reply};
-use sheaf_core::scatter::{KEEPERS, PIECE_BYTES, Page, PageMerge, PageWants};
+use sheaf_core::scatter::{PAGES_KEPT, PIECE_BYTES, Page, PageMerge, PageWants};
 use sheaf_core::{AttemptId, ByteRange, NodeId, timeouts};
 use sheaf_net::{Budget, Buffer, Permit};
 
 use super::{Post, wrong_reply};
 
-/// Each node is first asked for one piece for every so many bytes of a stripe: 256 with the largest.
-const STRIPE_PER_PIECE: u64 = 1 << 12;
+/// Each node is first asked for this many times its even share of a page's pieces.
+const FIRST_SHARES: u32 = 2;
 /// A node that has more is asked for this many times as many.
 const GROWTH: u32 = 4;
 /// The listings that are on their way to one page have one piece for every so many bytes of a stripe. They
 /// take about as much as the stripe.
 const STRIPE_PER_LISTED: u64 = 8;
+/// However small pages are, no more are kept.
+const MOST_PAGES: usize = 8 * PAGES_KEPT;
 
 /// A page, and its part of [`MemoryPlan::pages`].
 type Merged = Result<Arc<(PageWants<Buffer>, Permit)>, AggregatorError>;
@@ -32,7 +34,7 @@ type Merging = Shared<BoxFuture<'static, Merged>>;
 
 /// The pages of one leader.
 pub struct KeptPages {
-    /// At most [`KEEPERS`], the oldest first. There is only one in use, unless other keepers have failed.
+    /// The one that was asked about longest ago comes first.
     kept: Mutex<VecDeque<((AttemptId, Page), Merging)>>,
     /// Pages are held for long. Without this limit they could leave no `parcels` for the bytes that arrive.
     allowance: Budget,
@@ -46,8 +48,8 @@ impl KeptPages {
 
     /// Waits for the memory of `page`.
     async fn memory_for(&self, page: Page) -> Result<(Buffer, Permit), AggregatorError> {
-        let length = page.pieces as usize * PIECE_BYTES;
-        if length > self.allowance.total() / KEEPERS {
+        let length = length_of(page);
+        if length > self.allowance.total() / PAGES_KEPT {
             return Err(AggregatorError::Node("a page has more pieces than any may".into()));
         }
         let allowed = self.allowance.reserve(Buffer::footprint(length)).await;
@@ -55,15 +57,25 @@ impl KeptPages {
     }
 }
 
+fn length_of(page: Page) -> usize {
+    page.pieces as usize * PIECE_BYTES
+}
+
 impl Post {
     /// What the ranks of all nodes want in `page`.
     pub(super) fn page(self: &Arc<Self>, attempt: AttemptId, page: Page) -> Merging {
         let mut kept = self.office().pages.kept.lock();
         kept.retain(|(_, merging)| !matches!(merging.peek(), Some(Err(_))));
-        if let Some((_, merging)) = kept.iter().find(|(key, _)| *key == (attempt, page)) {
-            return merging.clone();
+        let known = kept.iter().position(|(key, _)| *key == (attempt, page));
+        if let Some(known) = known.and_then(|place| kept.remove(place)) {
+            kept.push_back(known.clone());
+            return known.1;
         }
-        if kept.len() == KEEPERS {
+        let footprint = |page| Buffer::footprint(length_of(page));
+        let room = self.office().pages.allowance.total().saturating_sub(footprint(page));
+        while kept.len() >= MOST_PAGES
+            || kept.iter().map(|((_, page), _)| footprint(*page)).sum::<usize>() > room
+        {
             kept.pop_front();
         }
         let merging = self.host.task(self.clone().merge(attempt, page)).boxed().shared();
@@ -76,9 +88,11 @@ impl Post {
         let nodes = self.run()?.0.count() as u32;
         let (memory, allowed) = self.office().pages.memory_for(page).await?;
         let mut merge = PageMerge::new(memory);
-        let mut unlisted: Vec<_> = (0..nodes).map(|node| (NodeId(node), page.range)).collect();
+        let holders = page.nodes.0.0..nodes.min(page.nodes.1.0.saturating_add(1));
+        let share = page.pieces / holders.len().max(1) as u32;
+        let mut unlisted: Vec<_> = holders.map(|node| (NodeId(node), page.range)).collect();
         // Every keeper asks in the same order, so that each gives its answers in the same order.
-        let mut limit = (self.stripe / STRIPE_PER_PIECE).max(2) as u32;
+        let mut limit = ((share + 1) * FIRST_SHARES).min(MAX_REPLY_PIECES);
         while !unlisted.is_empty() {
             let at_once = (self.stripe / STRIPE_PER_LISTED / u64::from(limit)).max(1);
             for asked in std::mem::take(&mut unlisted).chunks(at_once as usize) {

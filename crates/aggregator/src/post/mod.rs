@@ -1,8 +1,9 @@
 //! Carrying [letters](sheaf_core::message::post) between the nodes of a run.
 //!
 //! A letter goes through a relay, which puts it in one message with other nodes' letters to the same
-//! node. If that way fails, it goes straight. A keeper that cannot reach some node is replaced too.
-//! So a cut link fails only the tasks that run at its two ends, as it does in any other call.
+//! node. Bytes then cross the network twice, so they go straight to a *partner*: a node that gets enough of
+//! them to pay for a link. If one way fails, another is tried. A keeper that cannot reach some node is
+//! replaced too. So a cut link costs only the time that it takes to notice it.
 //!
 //! A separate aggregator has a link to every node anyway, so its letters go straight.
 
@@ -16,7 +17,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sheaf_core::message::aggregator::AggregatorError;
-use sheaf_core::message::post::{Delivery, Letter};
+use sheaf_core::message::post::{Delivery, Letter, Reply};
 use sheaf_core::scatter::{Groups, KEEPERS, straight_peers};
 use sheaf_core::{AttemptId, Cluster, NodeId};
 use sheaf_net::Host;
@@ -24,6 +25,17 @@ use sheaf_net::Host;
 use self::outbox::{Leg, Outbox};
 pub use self::receiving::Office;
 use crate::nodes::Nodes;
+
+/// A message with this part of a stripe costs about as much to send as its bytes cost to relay.
+const SHORT_IN_STRIPE: u64 = 64;
+/// With this part, a few nodes are partners from the start.
+const LONG_IN_STRIPE: u64 = 8;
+/// A node has at most one partner for every so many bytes of a stripe: 512 with the largest.
+const STRIPE_PER_PARTNER: u64 = 2 << 10;
+const LEAST_PARTNERS: usize = 2;
+
+/// A leg, and the node at its end.
+type Hop = (Leg, NodeId);
 
 /// The nodes of a run, and the number of the one that a post is on, unless it is a separate aggregator's.
 type Run = (Arc<Nodes>, Option<NodeId>);
@@ -43,12 +55,14 @@ pub struct Post {
     detours: Mutex<Detours>,
 }
 
-/// What has failed in one call, so that no later letter waits for it again.
+/// What has been learnt in one call. No later letter waits again for what has failed.
 #[derive(Default)]
 struct Detours {
     attempt: Option<AttemptId>,
-    /// The nodes that could not be reached through their relays.
-    straight: BTreeSet<NodeId>,
+    /// The first legs that have not led to a node, by that node.
+    failed: BTreeSet<(NodeId, Hop)>,
+    /// The bytes that each node has been sent in messages that were not short.
+    sent: BTreeMap<NodeId, u64>,
     /// How often each keeper has failed.
     keeper_failures: BTreeMap<NodeId, u32>,
 }
@@ -57,21 +71,13 @@ struct Detours {
 #[derive(Clone)]
 pub struct Mail {
     pub letter: Letter,
-    pub bulk: Bytes,
-}
-
-impl Mail {
-    /// Gives each of the `letters` its part of `bulk`, which must be as long as they say.
-    pub fn of_all(letters: Vec<Letter>, mut bulk: Bytes) -> Vec<Self> {
-        let mail =
-            |letter: Letter| Self { bulk: bulk.split_to(letter.content.bulk() as usize), letter };
-        letters.into_iter().map(mail).collect()
-    }
+    /// As long together as the letter says.
+    pub bulk: Vec<Bytes>,
 }
 
 impl From<Letter> for Mail {
     fn from(letter: Letter) -> Self {
-        Self { letter, bulk: Bytes::new() }
+        Self { letter, bulk: Vec::new() }
     }
 }
 
@@ -129,19 +135,30 @@ impl Post {
             .expect("only a leader's post is sent letters, or waits to be introduced")
     }
 
-    /// The most bulk in one message, and so in one letter. A rank has room for two.
+    /// The most bulk in one message, and so in one letter.
     pub fn most_bulk(&self) -> u64 {
-        self.stripe / 2
+        self.stripe
     }
 
-    /// Notes that one window has so many `bytes` for `node`. A relay would add nothing to a message that
-    /// is large already, so they go straight if there is a link to spare.
-    pub fn note_share(&self, node: NodeId, bytes: u64) {
-        if bytes >= self.most_bulk() / 4 {
-            let mut partners = self.partners.lock();
-            if partners.len() < self.straight_peers {
-                partners.insert(node);
-            }
+    /// Notes that one window has so many `bytes` for `node`. A link costs about as much as relaying a
+    /// stripe does, so the node becomes a partner once it has had that much.
+    pub fn note_share(&self, attempt: AttemptId, node: NodeId, bytes: u64) {
+        if bytes < self.stripe / SHORT_IN_STRIPE {
+            return;
+        }
+        let sent = self.with_detours(attempt, |detours| {
+            let sent = detours.sent.entry(node).or_default();
+            *sent = sent.saturating_add(bytes);
+            *sent
+        });
+        let most = match bytes >= self.stripe / LONG_IN_STRIPE {
+            _ if sent >= self.stripe => LEAST_PARTNERS.max((self.stripe / STRIPE_PER_PARTNER) as _),
+            true => self.straight_peers,
+            false => 0,
+        };
+        let mut partners = self.partners.lock();
+        if partners.len() < most {
+            partners.insert(node);
         }
     }
 
@@ -152,49 +169,52 @@ impl Post {
         mail: Vec<Mail>,
     ) -> Result<Sent, AggregatorError> {
         let (nodes, own) = self.run()?;
-        let route = |mail: &Mail| self.route(attempt, nodes.count(), own, mail.letter.to);
-        let routes: Vec<_> = mail.iter().map(route).collect();
-        let routed = routes.iter().copied().zip(mail.iter().cloned()).collect();
-        let mut deliveries = self.dispatch(attempt, routed).await;
-
+        let mut deliveries = vec![Ok(Reply::Taken(0)); mail.len()];
         let mut exchanged = 0;
-        let mut failed_places = Vec::new();
-        let mut again = Vec::new();
-        for (place, ((leg, next), mail)) in routes.into_iter().zip(mail).enumerate() {
-            let to = mail.letter.to;
-            let hops = u64::from(nodes.is_remote(next)) + u64::from(next != to);
-            exchanged += mail.bulk.len() as u64 * hops;
-            let is_unreached = matches!(deliveries[place], Err(AggregatorError::Unreachable(..)));
-            if is_unreached && leg == Leg::ToRelay {
-                self.with_detours(attempt, |detours| detours.straight.insert(to));
-                failed_places.push(place);
-                again.push(((Leg::Straight, to), mail));
-            }
-        }
-        for (place, delivery) in failed_places.into_iter().zip(self.dispatch(attempt, again).await)
-        {
-            deliveries[place] = delivery;
+        let with_ways = |(place, mail): (usize, Mail)| {
+            (place, self.ways(attempt, nodes.count(), own, mail.letter.to), mail)
+        };
+        let mut unsent = Vec::from_iter(mail.into_iter().enumerate().map(with_ways));
+        while !unsent.is_empty() {
+            let routed = unsent.iter().map(|(_, ways, mail)| (ways[0], mail.clone())).collect();
+            let mut answers = self.dispatch(attempt, routed).await.into_iter();
+            unsent.retain_mut(|(place, ways, Mail { letter, .. })| {
+                let hop @ (_, next) = ways.remove(0);
+                let hops = u64::from(nodes.is_remote(next)) + u64::from(next != letter.to);
+                exchanged += letter.content.bulk() * hops;
+                deliveries[*place] = answers.next().expect("each letter has an answer");
+                let is_unreached =
+                    matches!(deliveries[*place], Err(AggregatorError::Unreachable(..)));
+                self.with_detours(attempt, |detours| match is_unreached {
+                    true => detours.failed.insert((letter.to, hop)),
+                    false => detours.failed.remove(&(letter.to, hop)),
+                });
+                is_unreached && !ways.is_empty()
+            });
         }
         Ok(Sent { deliveries, exchanged })
     }
 
-    /// The first leg of the way `to` a node, and the node at the end of that leg.
-    fn route(
-        &self,
-        attempt: AttemptId,
-        nodes: usize,
-        own: Option<NodeId>,
-        to: NodeId,
-    ) -> (Leg, NodeId) {
-        let Some(own) = own else { return (Leg::FromOutside, to) };
-        let relay = Groups::of(nodes).relay(own, to);
-        if relay == own {
-            return (Leg::InGroup, to);
+    /// The first legs of the ways `to` a node, in the order in which to try them. There is at least one.
+    fn ways(&self, attempt: AttemptId, nodes: usize, own: Option<NodeId>, to: NodeId) -> Vec<Hop> {
+        let Some(own) = own else { return vec![(Leg::FromOutside, to)] };
+        if to == own {
+            return vec![(Leg::InGroup, to)];
         }
-        let goes_straight = nodes <= self.straight_peers + 1
-            || self.partners.lock().contains(&to)
-            || self.with_detours(attempt, |detours| detours.straight.contains(&to));
-        if goes_straight { (Leg::Straight, to) } else { (Leg::ToRelay, relay) }
+        let groups = Groups::of(nodes);
+        let relay = groups.relay(own, to);
+        let (straight, relayed) = ((Leg::Straight, to), (Leg::ToRelay, relay));
+        let goes_straight = nodes <= self.straight_peers + 1 || self.partners.lock().contains(&to);
+        let usual = if goes_straight { straight } else { relayed };
+        let spare = || groups.spare_relay(own, to).map(|spare| (Leg::ToRelay, spare));
+        let (first, second) = match relay {
+            _ if relay == own => ((Leg::InGroup, to), spare()),
+            _ if relay == to => (usual, spare()),
+            _ => (usual, Some(if goes_straight { relayed } else { straight })),
+        };
+        let mut ways = Vec::from_iter([first].into_iter().chain(second));
+        self.with_detours(attempt, |it| ways.sort_by_key(|hop| it.failed.contains(&(to, *hop))));
+        ways
     }
 
     /// The node to ask about the page with this `number`: the first of those that have failed least.

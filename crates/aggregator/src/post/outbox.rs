@@ -1,7 +1,7 @@
 //! Putting letters that go the same way into one message.
 //!
-//! Each next node has a queue, and at most one message on its way. Whatever has come meanwhile goes in the
-//! next one, so messages grow as the network gets busier, and no letter waits for a timer.
+//! Each next node has a queue, and at most one short message on its way. Whatever has come meanwhile goes in
+//! the next one, so messages grow as the network gets busier, and no letter waits for a timer.
 //!
 //! An offer waits for lists, and a relayed letter for its last leg. So each kind of letter has its own
 //! queues and turns on each leg: otherwise the letters that wait could take all the turns.
@@ -32,17 +32,19 @@ pub enum Leg {
     Straight,
     /// To its addressee in this node's group. Nothing on that link waits for a third node's memory.
     InGroup,
+    /// From a spare relay to its addressee in another group.
+    Detour,
     /// From a separate aggregator to its addressee. It sends on no other leg.
     FromOutside,
 }
 
 impl Leg {
-    /// To how many nodes at once letters of one kind may be on their way. That is 16 in all.
+    /// How many messages with letters of one kind may be on their way.
     fn turns(self) -> usize {
         match self {
-            Self::ToRelay | Self::InGroup => 6,
-            Self::Straight => 4,
-            Self::FromOutside => 16,
+            Self::Detour => 4,
+            Self::ToRelay | Self::InGroup => 8,
+            Self::Straight | Self::FromOutside => 16,
         }
     }
 }
@@ -98,7 +100,7 @@ impl Outbox {
             if reply.is_closed() {
                 continue;
             }
-            bulk += mail.bulk.len() as u64;
+            bulk += mail.letter.content.bulk();
             pieces += mail.letter.content.pieces();
             let fits =
                 bulk <= most_bulk && pieces <= MAX_MESSAGE_PIECES && taken.len() < MAX_LETTERS;
@@ -168,16 +170,27 @@ impl Post {
         let turns = self.outbox.turns(way);
         let serve = async move {
             while !self.outbox.close_if_empty(way) {
-                let _turn = turns.reserve(1).await;
-                self.send_next_message(way).await;
+                let turn = turns.reserve(1).await;
+                let taken = self.outbox.take(way, self.most_bulk());
+                let bulk: u64 = taken.iter().map(|(mail, _)| mail.letter.content.bulk()).sum();
+                let post = self.clone();
+                let send = async move {
+                    post.send_together(way, taken).await;
+                    drop(turn);
+                };
+                // The next gains nothing by waiting for a message that is long already.
+                if bulk > self.most_bulk() / 4 {
+                    self.host.spawn(send.boxed());
+                } else {
+                    send.await;
+                }
             }
         };
         host.spawn(serve.boxed());
     }
 
-    async fn send_next_message(self: &Arc<Self>, way: Way) {
-        let (mail, mut senders): (Vec<_>, Vec<_>) =
-            self.outbox.take(way, self.most_bulk()).into_iter().unzip();
+    async fn send_together(self: &Arc<Self>, way: Way, taken: Vec<Queued>) {
+        let (mail, mut senders): (Vec<_>, Vec<_>) = taken.into_iter().unzip();
         let abandoned = async {
             for sender in &mut senders {
                 sender.closed().await;
@@ -205,15 +218,21 @@ impl Post {
     ) -> Result<Vec<Delivery>, AggregatorError> {
         let (nodes, own) = self.run()?;
         if Some(next) == own {
-            return self.open(attempt, mail).await;
+            let whole = |Mail { letter, bulk }| {
+                let bulk =
+                    <[_; 1]>::try_from(bulk).map_or_else(|all| all.concat().into(), |[it]| it);
+                (vec![letter], bulk)
+            };
+            return self.open(attempt, mail.into_iter().map(whole).collect()).await;
         }
-        let (letters, mut bulk): (_, Vec<_>) =
-            mail.into_iter().map(|it| (it.letter, it.bulk)).unzip();
-        bulk.retain(|bytes| !bytes.is_empty());
+        let (letters, bulk): (_, Vec<_>) = mail.into_iter().map(|it| (it.letter, it.bulk)).unzip();
+        let bulk = Vec::from_iter(bulk.into_iter().flatten().filter(|bytes| !bytes.is_empty()));
         let bundle = Bundle { attempt, letters };
         let reply = match leg {
             Leg::ToRelay => nodes.call(next, &Relay(bundle), bulk).await?.0,
-            Leg::Straight | Leg::InGroup => nodes.call(next, &HandOver(bundle), bulk).await?.0,
+            Leg::Straight | Leg::InGroup | Leg::Detour => {
+                nodes.call(next, &HandOver(bundle), bulk).await?.0
+            }
             // The wait counts towards a stall, so that a paused job does not keep memory from others.
             Leg::FromOutside => {
                 nodes.watch(next, nodes.call(next, &HandOver(bundle), bulk)).await?.0

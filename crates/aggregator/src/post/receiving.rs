@@ -3,29 +3,33 @@
 //! Room for the answers to a message is reserved first, and held until they have been sent. So the memory
 //! of a relay or a keeper does not grow with the nodes that write to it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use sheaf_core::AttemptId;
 use sheaf_core::memory::MemoryPlan;
 use sheaf_core::message::aggregator::AggregatorError;
 use sheaf_core::message::job::{List, Listed, Stale};
 use sheaf_core::message::post::{
-    Content, Deliveries, Delivery, HandOver, Letter, MAX_MESSAGE_PIECES, PaintRank, Relay, Reply,
+    Bundle, Content, Deliveries, Delivery, HandOver, Letter, MAX_MESSAGE_PIECES, Paint, Relay,
+    Reply,
 };
 use sheaf_core::message::share::NotMoved;
-use sheaf_net::{Answer, Budget, Incoming, Permit, Router, Service};
+use sheaf_core::scatter::Groups;
+use sheaf_core::{AttemptId, NodeId};
+use sheaf_net::{Answer, Budget, Buffer, Incoming, Permit, Router, Service};
 
 use super::keeper::KeptPages;
 use super::outbox::{Kind, Leg};
 use super::{Mail, Post};
-use crate::local::LocalNode;
+use crate::local::{Coat, LocalNode};
 use crate::nodes::not_served;
 
 /// About what a piece of an answer takes, in memory and in its message together.
-const ANSWERED_PIECE_BYTES: usize = 40;
+const ANSWERED_PIECE_BYTES: usize = 20;
+/// The part of a relay's memory that may hold bytes for nodes outside its group. Their links can be held up
+/// by other relays, so two that held nothing else could wait for each other.
+const DETOURS_IN_RELAYED: usize = 2;
 
 /// What a leader has for the letters that it is given.
 pub struct Office {
@@ -37,6 +41,8 @@ pub struct Office {
     /// that wait could hold all of it.
     relaying: AnswerBudgets,
     opening: AnswerBudgets,
+    /// Nothing waits for this.
+    detours: Budget,
 }
 
 struct AnswerBudgets {
@@ -49,14 +55,14 @@ impl AnswerBudgets {
         Self { lists: Budget::new(total / 2), offers: Budget::new(total / 2) }
     }
 
-    /// Waits for room for the answers to `mail`. Letters with bytes need none.
-    async fn reserve(&self, mail: &[Mail]) -> Option<Permit> {
-        let budget = match Kind::of(&mail.first()?.letter.content) {
+    /// Waits for room for the answers to `letters`. Those with bytes need none.
+    async fn reserve(&self, letters: &[Letter]) -> Option<Permit> {
+        let budget = match Kind::of(&letters.first()?.content) {
             Kind::List => &self.lists,
             Kind::Offer => &self.offers,
             Kind::Bytes => return None,
         };
-        let pieces: usize = mail.iter().map(|mail| mail.letter.content.pieces()).sum();
+        let pieces: usize = letters.iter().map(|letter| letter.content.pieces()).sum();
         Some(budget.reserve(pieces.saturating_mul(ANSWERED_PIECE_BYTES)).await)
     }
 }
@@ -70,6 +76,7 @@ impl Office {
             pages: KeptPages::new(plan, parcels),
             relaying: AnswerBudgets::new(plan.answers / 2),
             opening: AnswerBudgets::new(plan.answers / 2),
+            detours: Budget::new(plan.relayed / DETOURS_IN_RELAYED),
         }
     }
 }
@@ -84,35 +91,62 @@ impl Post {
         self: Arc<Self>,
         Incoming { request: Relay(bundle), bulk, .. }: Incoming<Relay>,
     ) -> Answer<Result<Deliveries, AggregatorError>> {
-        let mail = match with_bulk(bundle.letters, bulk) {
-            Ok(mail) => mail,
+        let Bundle { attempt, letters } = bundle;
+        let routed = check_message(&letters, &bulk).and_then(|()| self.last_legs(&letters, &bulk));
+        let (legs, _room) = match routed {
+            Ok(routed) => routed,
             Err(error) => return Err(error).into(),
         };
-        let permit = self.office().relaying.reserve(&mail).await;
-        let routed = mail.into_iter().map(|mail| ((Leg::InGroup, mail.letter.to), mail)).collect();
-        let deliveries = Deliveries(self.dispatch(bundle.attempt, routed).await);
+        let permit = self.office().relaying.reserve(&letters).await;
+        let mut rest = bulk;
+        let route = |(letter, leg): (Letter, Leg)| {
+            let bulk = vec![rest.split_to(letter.content.bulk() as usize)];
+            ((leg, letter.to), Mail { letter, bulk })
+        };
+        let routed = letters.into_iter().zip(legs).map(route).collect();
+        let deliveries = Deliveries(self.dispatch(attempt, routed).await);
         Answer { permit, ..Ok(deliveries).into() }
+    }
+
+    /// The leg on which each of the `letters` is passed on, and the room for their `bulk` if any is a detour.
+    fn last_legs(
+        &self,
+        letters: &[Letter],
+        bulk: &Bytes,
+    ) -> Result<(Vec<Leg>, Option<Permit>), AggregatorError> {
+        let (nodes, own) = self.run()?;
+        let (groups, own) = (Groups::of(nodes.count()), own.unwrap_or(NodeId(0)));
+        let is_near = |letter: &Letter| groups.group_of(letter.to) == groups.group_of(own);
+        let leg = |letter| if is_near(letter) { Leg::InGroup } else { Leg::Detour };
+        let legs = letters.iter().map(leg).collect();
+        let Some(far) = letters.iter().find(|letter| !is_near(letter)) else {
+            return Ok((legs, None));
+        };
+        let Office { name, detours, .. } = self.office();
+        let is_full = || format!("node {name} has no room for more letters that go round a link");
+        let room = detours.try_reserve(Buffer::footprint(bulk.len()));
+        Ok((legs, Some(room.ok_or_else(|| AggregatorError::Unreachable(far.to, is_full()))?)))
     }
 
     async fn on_hand_over(
         self: Arc<Self>,
         Incoming { request: HandOver(bundle), bulk, .. }: Incoming<HandOver>,
     ) -> Answer<Result<Deliveries, AggregatorError>> {
-        let mail = match with_bulk(bundle.letters, bulk) {
-            Ok(mail) => mail,
-            Err(error) => return Err(error).into(),
-        };
-        let permit = self.office().opening.reserve(&mail).await;
-        Answer { permit, ..self.open(bundle.attempt, mail).await.map(Deliveries).into() }
+        let Bundle { attempt, letters } = bundle;
+        if let Err(error) = check_message(&letters, &bulk) {
+            return Err(error).into();
+        }
+        let permit = self.office().opening.reserve(&letters).await;
+        Answer { permit, ..self.open(attempt, vec![(letters, bulk)]).await.map(Deliveries).into() }
     }
 
-    /// Answers letters that are addressed to this node.
+    /// Answers letters that are addressed to this node. Each list of them comes with its bulk.
     pub(super) async fn open(
         self: &Arc<Self>,
         attempt: AttemptId,
-        mail: Vec<Mail>,
+        messages: Vec<(Vec<Letter>, Bytes)>,
     ) -> Result<Vec<Delivery>, AggregatorError> {
-        let replies = self.answer(attempt, mail).await;
+        let replies = self.answer(attempt, messages).await;
         let replies = replies.map_err(|refusal| not_served(&self.office().name, refusal))?;
         Ok(replies.into_iter().map(Ok).collect())
     }
@@ -120,42 +154,67 @@ impl Post {
     async fn answer(
         self: &Arc<Self>,
         attempt: AttemptId,
-        mail: Vec<Mail>,
+        messages: Vec<(Vec<Letter>, Bytes)>,
     ) -> Result<Vec<Reply>, NotMoved> {
-        let leader = &self.office().leader;
-        let mut replies = Vec::with_capacity(mail.len());
-        let mut by_rank = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
-        for Mail { letter, bulk } in mail {
-            replies.push(match letter.content {
-                Content::List(range, limit) => {
-                    match leader.list(List { attempt, range, limit, known: None }).await? {
-                        Listed::Changed(_, listing) => Reply::Listed(listing),
-                        Listed::Unchanged => return Err(Stale.into()),
-                    }
-                }
-                Content::Offer(offer) => {
-                    let page = self.page(attempt, offer.page).await;
-                    Reply::Wanted(page.map(|page| page.0.answer(&offer)))
-                }
-                Content::Paint(rank, stroke) => {
-                    let taken = Reply::Taken(stroke.extents.bytes());
-                    let (strokes, bytes) = by_rank.entry(rank).or_default();
-                    strokes.push(stroke);
-                    bytes.push(bulk);
-                    taken
-                }
-                Content::Clear(pass) => Reply::Taken(leader.clear(attempt, pass).await?),
-            });
+        let mut coats = Vec::new();
+        for (letters, bulk) in &messages {
+            add_coats(letters, bulk, &mut coats)?;
         }
-        let paint =
-            |(rank, (strokes, bytes))| leader.paint(rank, PaintRank { attempt, strokes }, bytes);
-        try_join_all(by_rank.into_iter().map(paint)).await?;
-        Ok(replies)
+        if !coats.is_empty() {
+            self.office().leader.paint(attempt, coats).await?;
+        }
+        // Side by side, so that all the pages which they ask about are merged at once.
+        let letters = Vec::from_iter(messages.into_iter().flat_map(|(letters, _)| letters));
+        try_join_all(letters.into_iter().map(|letter| self.reply_to(attempt, letter.content))).await
+    }
+
+    /// The bytes of `content` must have been painted.
+    async fn reply_to(
+        self: &Arc<Self>,
+        attempt: AttemptId,
+        content: Content,
+    ) -> Result<Reply, NotMoved> {
+        let leader = &self.office().leader;
+        Ok(match content {
+            Content::List(range, limit) => {
+                match leader.list(List { attempt, range, limit, known: None }).await? {
+                    Listed::Changed(_, listing) => Reply::Listed(listing),
+                    Listed::Unchanged => return Err(Stale.into()),
+                }
+            }
+            Content::Offer(offer) => {
+                let page = self.page(attempt, offer.page).await;
+                Reply::Wanted(page.map(|page| page.0.answer(&offer)))
+            }
+            Content::Paint(paint) => Reply::Taken(paint.marks.bytes()),
+            Content::Clear(pass) => Reply::Taken(leader.clear(attempt, pass).await?),
+        })
     }
 }
 
-/// The mail in a message that has arrived.
-fn with_bulk(letters: Vec<Letter>, bulk: Bytes) -> Result<Vec<Mail>, AggregatorError> {
+/// Adds what the ranks are to take of the `bulk` of some `letters`, in one coat for each pass.
+fn add_coats(letters: &[Letter], bulk: &Bytes, coats: &mut Vec<Coat>) -> Result<(), Stale> {
+    let (first, mut start) = (coats.len(), 0);
+    for letter in letters {
+        let Content::Paint(Paint { pass, length, marks }) = &letter.content else { continue };
+        let known = coats[first..].iter().position(|coat| coat.pass == *pass);
+        let place = known.map_or(coats.len(), |place| first + place);
+        if known.is_none() {
+            coats.push(Coat { pass: *pass, bytes: bulk.clone(), ranks: Default::default() });
+        }
+        for (range, (rank, position)) in marks.iter() {
+            if u64::from(position) + range.len() > u64::from(*length) {
+                return Err(Stale);
+            }
+            coats[place].ranks.entry(rank).or_default().push(range, start + position);
+        }
+        start += length;
+    }
+    Ok(())
+}
+
+/// Fails unless `letters` may have arrived in one message with this `bulk`.
+fn check_message(letters: &[Letter], bulk: &Bytes) -> Result<(), AggregatorError> {
     let length = letters.iter().map(|letter| letter.content.bulk()).fold(0, u64::saturating_add);
     let pieces: usize = letters.iter().map(|letter| letter.content.pieces()).sum();
     if length != bulk.len() as u64 || letters.len() > 1 && pieces > MAX_MESSAGE_PIECES {
@@ -163,5 +222,5 @@ fn with_bulk(letters: Vec<Letter>, bulk: Bytes) -> Result<Vec<Mail>, AggregatorE
             "a node sent letters that do not fit their message".into(),
         ));
     }
-    Ok(Mail::of_all(letters, bulk))
+    Ok(())
 }

@@ -102,11 +102,7 @@ impl File {
     /// The tasks of a read, which must fit in frames.
     fn read(&self, ranges: &[ByteRange]) -> Vec<PlannedTask> {
         let tasks = Job(ranges.to_vec()).plan(async |planner, sketch| {
-            planner
-                .load(sketch, self.size, self.image.clone(), Pass(1), async { false })
-                .await
-                .remove(0)
-                .tasks
+            planner.load(sketch, self.size, self.image.clone(), Pass(1)).await.remove(0).tasks
         });
         fit_in_frames(&tasks);
         tasks

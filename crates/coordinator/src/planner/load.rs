@@ -8,11 +8,14 @@ use sheaf_core::plan::{Domains, Sketch, gather};
 use sheaf_core::scatter;
 
 use super::Planner;
+use super::scattering::Surveyed;
 use crate::task::PlannedTask;
 
 /// Tasks of a read, which must all be done before those of the next pass begin.
 pub struct LoadPass {
     pub tasks: Vec<PlannedTask>,
+    /// What makes its tasks instead, if those depend on surveys.
+    pub surveyed: Option<Surveyed>,
     pub moves: Moves,
 }
 
@@ -28,17 +31,16 @@ pub enum Moves {
 
 impl Planner<'_> {
     /// Plans a read of `image`, which has `size` bytes. No pass of the call may have had a number from
-    /// `first_pass` on. It goes by ranges if the image `has_long_runs`.
+    /// `first_pass` on.
     pub async fn load(
         &self,
         sketch: Sketch,
         size: u64,
         image: Manifest,
         first_pass: Pass,
-        has_long_runs: impl Future<Output = bool>,
     ) -> Vec<LoadPass> {
         let image = image.without_parts();
-        let in_one_pass = |tasks| vec![LoadPass { tasks, moves: Moves::All }];
+        let in_one_pass = |tasks| vec![LoadPass { tasks, surveyed: None, moves: Moves::All }];
         if let Some(tasks) = self.load_node_by_node(size, &image).await {
             return in_one_pass(tasks);
         }
@@ -46,7 +48,6 @@ impl Planner<'_> {
         if matches!(self.domains, Domains::Local | Domains::Gather)
             && self.tree.has_memory_to_scatter()
             && scatter::suits(self.cluster, &image, &cells)
-            && !has_long_runs.await
             && let Some(passes) = self.scatter(&image, &cells, first_pass).await
         {
             return passes;

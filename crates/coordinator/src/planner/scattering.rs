@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use sheaf_core::band::Band;
 use sheaf_core::image::Manifest;
-use sheaf_core::message::aggregator::{Cell, Task};
+use sheaf_core::message::aggregator::{Cell, Done, Task};
 use sheaf_core::message::job::TakeCensus;
 use sheaf_core::message::post::Pass;
 use sheaf_core::plan::{CellStats, NodeSet};
-use sheaf_core::scatter::{self, Painting, ScatterPlan};
+use sheaf_core::scatter::{self, Painting, Placed, Portion, ScatterPlan};
 use sheaf_core::{ByteRange, NodeId};
 
 use super::{LoadPass, Moves, Planner};
@@ -18,6 +18,60 @@ use crate::task::PlannedTask;
 const RECOUNTS: usize = 4;
 /// The most parts in one census, so that its answer is no larger than any other's.
 const PARTS_AT_ONCE: usize = 1 << 14;
+
+/// An aggregator, and its node if that is one of the job's.
+type Reader = (usize, Option<NodeId>);
+
+/// A pass whose tasks depend on what its surveys find.
+pub struct Surveyed {
+    painting: Painting,
+    pass: Pass,
+    nodes: NodeSet,
+}
+
+impl Surveyed {
+    /// The surveys to make next, given what the earlier ones have `found`. Aggregators that are on no node of
+    /// the job have no use for any.
+    pub fn surveys(&self, found: Option<&[Done]>, readers: &[Reader]) -> Vec<PlannedTask> {
+        let bands = match found {
+            _ if readers.iter().all(|(_, home)| home.is_none()) => Vec::new(),
+            None => self.painting.probes(),
+            Some(found) => self.painting.surveys(portions_of(found)),
+        };
+        let survey = |band: Band| {
+            let cell = cell_of(Manifest::of([vec![band]]), &self.nodes);
+            let pages = self.painting.pages.meeting(cell.range);
+            planned(Task::Survey(cell, self.painting.grain(), pages), 0)
+        };
+        bands.into_iter().map(survey).collect()
+    }
+
+    /// Its own tasks, given what all surveys have `found`.
+    pub fn tasks(&self, found: &[Done], readers: &[Reader]) -> Vec<PlannedTask> {
+        let homes = Vec::from_iter(readers.iter().map(|(_, home)| *home));
+        let scatter = |Placed { reader, image, bytes }| {
+            let cell = cell_of(image, &self.nodes);
+            let pages = self.painting.pages.meeting(cell.range);
+            let first_in_line = Some(readers[reader].0);
+            PlannedTask { first_in_line, ..planned(Task::Scatter(cell, self.pass, pages), bytes) }
+        };
+        self.painting.place(portions_of(found), &homes).into_iter().map(scatter).collect()
+    }
+}
+
+fn portions_of(found: &[Done]) -> impl Iterator<Item = &Portion> {
+    found.iter().flat_map(|done| &done.portions)
+}
+
+fn cell_of(image: Manifest, nodes: &NodeSet) -> Cell {
+    let range = image.bands().map(Band::hull).reduce(ByteRange::cover).unwrap_or(ByteRange::ALL);
+    Cell { range, nodes: nodes.clone(), image, in_strands: false }
+}
+
+fn planned(task: Task, bytes: u64) -> PlannedTask {
+    let stats = CellStats { bytes, ..CellStats::default() };
+    PlannedTask { task: Arc::new(task), stats, owner: None, first_in_line: None }
+}
 
 impl Planner<'_> {
     /// The passes that scatter the `cells` of `image`, numbered from `first` on, if the pieces fit in pages.
@@ -54,33 +108,26 @@ impl Planner<'_> {
         for node in 0..node_count as u32 {
             nodes.merge(&NodeSet::of(NodeId(node)));
         }
-        let cell = |range, image| Cell { range, nodes: nodes.clone(), image, in_strands: false };
-        let planned = |task, bytes| {
-            let stats = CellStats { bytes, ..CellStats::default() };
-            PlannedTask { task: Arc::new(task), stats, owner: None }
-        };
-
         let mut passes = Vec::new();
         if plan.needs_clearing {
-            let clear = Task::Clear(cell(ByteRange::ALL, Manifest::default()), first);
-            passes.push(LoadPass { tasks: vec![planned(clear, 0)], moves: Moves::All });
+            let tasks = vec![planned(Task::Clear(cell_of(Manifest::default(), &nodes), first), 0)];
+            passes.push(LoadPass { tasks, surveyed: None, moves: Moves::All });
         }
-        for Painting { pages, tasks, bytes } in plan.paintings {
+        for painting in plan.paintings {
+            let moves = painting.bytes.map_or(Moves::Some, Moves::Exactly);
             let pass = Pass(first.0 + passes.len() as u32);
-            let scatter = |band: Band| {
-                let range = band.hull();
-                let bytes = band.estimated_bytes();
-                let cell = cell(range, Manifest::of([vec![band]]));
-                planned(Task::Scatter(cell, pass, pages.meeting(range)), bytes)
-            };
-            let moves = bytes.map_or(Moves::Some, Moves::Exactly);
-            passes.push(LoadPass { tasks: tasks.into_iter().map(scatter).collect(), moves });
+            let surveyed = Some(Surveyed { painting, pass, nodes: nodes.clone() });
+            passes.push(LoadPass { tasks: Vec::new(), surveyed, moves });
         }
         passes
     }
 }
 
-/// `stats` without its nodes, which for all the parts of a large file would take tens of megabytes.
+/// `stats` with only the first and the last of its nodes. All of them would take tens of megabytes for the
+/// parts of a large file.
 fn sums(stats: &CellStats) -> CellStats {
-    CellStats { bytes: stats.bytes, pieces: stats.pieces, ..CellStats::default() }
+    let mut nodes = NodeSet::default();
+    let ends = [stats.nodes.iter().next(), stats.nodes.iter().last()];
+    ends.into_iter().flatten().for_each(|node| nodes.merge(&NodeSet::of(node)));
+    CellStats { bytes: stats.bytes, pieces: stats.pieces, nodes, top: Vec::new() }
 }

@@ -83,7 +83,7 @@ impl Job {
 
     fn load(&self, image: Manifest) -> Vec<PlannedTask> {
         self.plan(Domains::Local, async |planner, sketch| {
-            planner.load(sketch, self.bytes, image, Pass(1), async { false }).await.remove(0).tasks
+            planner.load(sketch, self.bytes, image, Pass(1)).await.remove(0).tasks
         })
     }
 }
@@ -191,7 +191,7 @@ fn a_flat_save_copies_what_it_inherits_and_no_two_tasks_share_a_stripe() {
 
 #[test]
 fn cells_with_more_pieces_than_a_page_are_cut_and_counted_anew() {
-    // With this stripe a page has 2,048 pieces, and each cell has twice as many.
+    // With this stripe a page has 1,024 pieces, and each cell has four times as many.
     let cluster = Cluster { stripe: 4096, ..cluster(10, 4) };
     let job = Job { nodes: 20, bytes: 4 * MIB, piece: 256, key: KEY };
     let ranges = Vec::from_iter((0..4).map(|number| ByteRange::at(number * MIB, MIB)));
@@ -203,12 +203,14 @@ fn cells_with_more_pieces_than_a_page_are_cut_and_counted_anew() {
     let planner = Planner { cluster: &cluster, tree: &job, domains: Domains::Local, key: KEY };
     let passes = planner.scatter(&image, &cells, Pass(0)).now_or_never().flatten().unwrap();
     let mut pages = std::collections::BTreeMap::new();
-    for planned in passes.iter().flat_map(|pass| &pass.tasks) {
+    for planned in
+        passes.iter().flat_map(|it| it.surveyed.as_ref().unwrap().tasks(&[], &[(0, None)]))
+    {
         let Task::Scatter(_, _, some) = &*planned.task else { panic!("{:?}", planned.task) };
         pages.extend(some.iter().map(|(_, page)| (page.range, u64::from(page.pieces))));
     }
     assert_eq!(pages.keys().map(|range| range.len()).sum::<u64>(), job.bytes);
     for (range, pieces) in pages {
-        assert!((range.len() / job.piece..=2048).contains(&pieces), "{pieces} in {range}");
+        assert!((range.len() / job.piece..=1024).contains(&pieces), "{pieces} in {range}");
     }
 }

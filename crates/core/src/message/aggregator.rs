@@ -18,7 +18,7 @@ use crate::image::{LostParts, Manifest, Part, Segment};
 use crate::memory::NoMemory;
 use crate::plan::NodeSet;
 use crate::roster::Roster;
-use crate::scatter::Pages;
+use crate::scatter::{Pages, Portion};
 use crate::table::MAX_BUFFER;
 use crate::{
     AggregatorId, AttemptId, ByteRange, Epoch, NodeId, ObjectId, ServerId, SheafError, Status,
@@ -134,6 +134,8 @@ pub enum Task {
     Rebuild(Arc<Segment>, LostParts, Option<Cell>),
     /// Send what the segments of a cell's image hold within some pages to the ranks that ask for it.
     Scatter(Cell, Pass, Pages),
+    /// Find out who wants most of what such a task would send, in portions of at least so many bytes.
+    Survey(Cell, u64, Pages),
     /// Have the ranks of a cell's nodes fill all their pieces with zeros.
     Clear(Cell, Pass),
     /// In a folder, link segments that a save inherits into its directory, read them and sync them. The result
@@ -149,11 +151,16 @@ impl Task {
         self.cell().is_some_and(|cell| cell.nodes.contains(node))
     }
 
+    /// Whether the task sends [letters](super::post), and so needs the leaders to know each other.
+    pub fn uses_pages(&self) -> bool {
+        matches!(self, Self::Scatter(..) | Self::Survey(..))
+    }
+
     /// Its cell. A rebuild from the servers alone has none.
     pub fn cell(&self) -> Option<&Cell> {
         match self {
             Self::Save(cell) | Self::Load(cell) | Self::Check(cell) => Some(cell),
-            Self::Scatter(cell, ..) | Self::Clear(cell, _) => Some(cell),
+            Self::Scatter(cell, ..) | Self::Survey(cell, ..) | Self::Clear(cell, _) => Some(cell),
             Self::Inherit(_) | Self::ReadBack(_) => None,
             Self::Rebuild(.., cell) => cell.as_ref(),
         }
@@ -181,6 +188,8 @@ pub struct Done {
     pub segments: Vec<Arc<Segment>>,
     /// The parts that it has had sealed itself. No other is durable yet.
     pub sealed: Vec<Part>,
+    /// What it has found, if it is a survey.
+    pub portions: Vec<Portion>,
     /// A server for which alone its aggregator has had to wait meanwhile.
     pub late_server: Option<ServerId>,
     /// Bytes taken from or given to ranks.

@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use super::aggregator::AggregatorError;
 use super::job::Listing;
-use super::share::NotMoved;
-use crate::codec::at_most;
+use super::share::{CopyResult, NotMoved, SlotName};
+use crate::codec::{at_most, checked};
 use crate::extents::Extents;
-use crate::scatter::Page;
+use crate::scatter::{Marks, Page};
 use crate::{AttemptId, ByteRange, NodeId, Rank, requests};
 
 /// The most letters in one message.
@@ -40,8 +40,8 @@ pub enum Content {
     List(ByteRange, u32),
     /// Who wants some bytes.
     Offer(Offer),
-    /// That a rank take some bytes, which come as bulk.
-    Paint(Rank, Stroke),
+    /// That some ranks take bytes, which come as bulk.
+    Paint(Paint),
     /// That every rank fill its pieces with zeros.
     Clear(Pass),
 }
@@ -50,7 +50,7 @@ impl Content {
     /// How many bytes come with it as bulk.
     pub fn bulk(&self) -> u64 {
         match self {
-            Self::Paint(_, stroke) => stroke.extents.bytes(),
+            Self::Paint(paint) => paint.length.into(),
             Self::List(..) | Self::Offer(_) | Self::Clear(_) => 0,
         }
     }
@@ -60,7 +60,7 @@ impl Content {
         match self {
             Self::List(_, limit) => *limit as usize,
             Self::Offer(offer) => offer.extents.count() + offer.limit as usize,
-            Self::Paint(_, stroke) => stroke.extents.count(),
+            Self::Paint(paint) => paint.marks.count(),
             Self::Clear(_) => 0,
         }
     }
@@ -79,33 +79,48 @@ pub struct Offer {
     pub limit: u32,
 }
 
-/// Bytes that one rank has asked for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Want {
-    /// The bytes.
-    pub range: ByteRange,
-    /// The rank's node.
-    pub node: NodeId,
-    /// The rank.
-    pub rank: Rank,
-}
-
 /// The answer to an [`Offer`].
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Wanted {
-    /// Each lies within one of the offered extents.
-    pub wants: Vec<Want>,
+    /// Bytes that one rank has asked for, by the offered extent in which they lie.
+    pub wants: Marks<(NodeId, Rank)>,
     /// If there are more: the start of the extent with which to go on, and its `skip`.
     pub resume: Option<(u64, u32)>,
 }
 
+/// Some bytes for the ranks of one node, as one layer has them.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Paint {
+    /// The pass in which that layer is read.
+    pub pass: Pass,
+    /// How many bytes come as bulk. Several ranks may take the same ones.
+    pub length: u32,
+    /// What each rank takes, and from which position in those.
+    pub marks: Marks<(Rank, u32)>,
+}
+
 /// Some of a rank's bytes, as one layer has them.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Stroke {
     /// The pass in which that layer is read.
     pub pass: Pass,
-    /// Which bytes.
-    pub extents: Extents,
+    /// The slot in which they lie, unless they come as bulk.
+    pub slot: Option<SlotName>,
+    /// Which bytes, and from which position in the slot or the bulk.
+    pub marks: Marks<u32>,
+}
+
+impl Stroke {
+    /// Whether all its bytes are among the first `length` of its slot or bulk.
+    pub fn lies_within(&self, length: u64) -> bool {
+        self.marks.iter().all(|(range, position)| u64::from(position) + range.len() <= length)
+    }
+}
+
+checked! {
+    /// It lies within its slot.
+    stroke: Stroke => stroke.slot.is_none_or(|slot| stroke.lies_within(slot.length.into()))
 }
 
 /// A node's answer to a letter.
@@ -146,7 +161,7 @@ pub struct HandOver(pub Bundle);
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Relay(pub Bundle);
 
-/// A leader gives a rank the bytes of some strokes, which come as bulk.
+/// A leader has a rank take the bytes of some strokes.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct PaintRank {
     /// The call that they are for.
@@ -171,6 +186,6 @@ pub struct ClearRank {
 requests! {
     90: HandOver => Result<Deliveries, AggregatorError>;
     91: Relay => Result<Deliveries, AggregatorError>;
-    92: PaintRank => Result<(), NotMoved>;
+    92: PaintRank => Result<CopyResult, NotMoved>;
     93: ClearRank => Result<(u64, u64), NotMoved>;
 }

@@ -43,6 +43,14 @@ impl Groups {
         in_row(self.group_of(from) % (self.nodes / self.count))
     }
 
+    /// A third node for letters `from` one node `to` another, if the link between those is cut. It is not in
+    /// the sender's group, whose links must carry nothing that waits for a third node.
+    pub fn spare_relay(self, from: NodeId, to: NodeId) -> Option<NodeId> {
+        let after = (1..self.nodes).map(|step| NodeId((to.0 + step) % self.nodes));
+        let mut others = after.filter(|node| *node != self.relay(from, to));
+        others.find(|node| self.group_of(*node) != self.group_of(from))
+    }
+
     /// The node through which the root gives tasks to `node`, unless it gives them itself. Deputies are the
     /// second row, since the first has the root, and nodes that have children in the tree.
     pub fn deputy(self, node: NodeId) -> Option<NodeId> {
@@ -52,8 +60,11 @@ impl Groups {
 
     /// The nodes that may keep the page with this `number`, in order of preference.
     pub fn keepers(self, number: u32) -> impl Iterator<Item = NodeId> {
+        // The pages of one keeper go to different nodes if it fails.
+        let (others, turn) = (self.nodes - 1, number / self.nodes);
+        let steps =
+            std::iter::once(0).chain((0..others).map(move |it| 1 + (turn % others + it) % others));
         // They are counted from the end, since the root has other work.
-        let keeper = move |step| NodeId(self.nodes - 1 - (number % self.nodes + step) % self.nodes);
-        (0..self.nodes).map(keeper)
+        steps.map(move |step| NodeId(others - (number % self.nodes + step) % self.nodes))
     }
 }

@@ -8,15 +8,16 @@ use serde::{Deserialize, Serialize};
 use super::PIECE_BYTES;
 use crate::codec::Malformed;
 use crate::memory::MemoryPlan;
-use crate::{ByteRange, Cluster};
+use crate::{ByteRange, Cluster, NodeId};
 
-/// How many nodes are tried as the keeper of one page, and so how many pages one node may have to keep.
-/// A cut link spoils two.
+/// How many nodes are tried as the keeper of one page.
 pub const KEEPERS: usize = 3;
+/// For how many of the largest pages a node has memory.
+pub const PAGES_KEPT: usize = 6;
 
 /// The most pieces that a page may have.
 pub fn most_pieces(cluster: &Cluster) -> u64 {
-    (MemoryPlan::of_node(false, cluster).pages / KEEPERS / PIECE_BYTES) as u64
+    (MemoryPlan::of_node(false, cluster).pages / PAGES_KEPT / PIECE_BYTES) as u64
 }
 
 /// One page.
@@ -26,6 +27,8 @@ pub struct Page {
     pub range: ByteRange,
     /// All ranks together have at most so many pieces there.
     pub pieces: u32,
+    /// No node before the first of these has any, and none after the second.
+    pub nodes: (NodeId, NodeId),
 }
 
 /// Consecutive pages, in file order. Every cut shares one list in memory, and is sent without the rest.

@@ -6,9 +6,8 @@ use super::*;
 use crate::band::{Band, Member};
 use crate::codec::{decode, encode};
 use crate::extents::Extents;
-use crate::image::Manifest;
+use crate::image::{Entry, Manifest};
 use crate::message::job::Listing;
-use crate::message::post::{Offer, Want};
 use crate::plan::CellStats;
 use crate::testing::{KEY, cluster, segment};
 use crate::{ByteRange, Cluster, NodeId, Rank};
@@ -33,45 +32,126 @@ fn a_node_talks_to_about_twice_the_root_of_all() {
     }
 }
 
+#[test]
+fn a_spare_relay_is_a_third_node_outside_the_senders_group() {
+    for nodes in [4, 5, 7, 17, 100] {
+        let groups = Groups::of(nodes as usize);
+        for (from, to) in (0..nodes).flat_map(|from| (0..nodes).map(move |to| (from, to))) {
+            let (from, to) = (NodeId(from), NodeId(to));
+            if ![from, to].contains(&groups.relay(from, to)) {
+                continue;
+            }
+            let spare = groups.spare_relay(from, to).unwrap();
+            assert!(spare != to && groups.group_of(spare) != groups.group_of(from));
+        }
+    }
+}
+
+#[test]
+fn the_pages_of_a_keeper_that_fails_go_to_different_nodes() {
+    let groups = Groups::of(8);
+    let own = (0..5).map(|turn| Vec::from_iter(groups.keepers(3 + 8 * turn)));
+    let own = Vec::from_iter(own);
+    assert!(own.iter().all(|all| all[0] == own[0][0] && BTreeSet::from_iter(all).len() == 8));
+    assert_eq!(BTreeSet::from_iter(own.iter().map(|keepers| keepers[1])).len(), 5);
+}
+
+/// The one page in which rank N of node N wants the Nth of the `lists`.
+fn page_of(lists: &[Extents]) -> (Pages, PageWants<Vec<u8>>) {
+    let pieces: usize = lists.iter().map(Extents::count).sum();
+    let mut merge = PageMerge::new(vec![0xa5; pieces * PIECE_BYTES]);
+    for (rank, extents) in (0..).zip(lists) {
+        let ranks = vec![(Rank(rank), extents.clone())];
+        merge.add(NodeId(rank), &Listing { until: ByteRange::ALL.end, ranks }).unwrap();
+    }
+    let page =
+        Page { range: ByteRange::ALL, pieces: pieces as u32, nodes: (NodeId(0), NodeId(99)) };
+    (Pages::new(vec![page]), merge.finish())
+}
+
+fn whole(hull: ByteRange) -> Band {
+    Band::whole(segment(0, hull, 1))
+}
+
+/// Makes all offers of `stored` within `band`, each with room for `limit` wants, and checks what they find.
+fn check_offers(lists: &[Extents], stored: &Extents, band: &Band, limit: u32) {
+    let mut expected = Vec::new();
+    for (rank, list) in (0..).zip(lists) {
+        let counted = list.iter().flat_map(|piece| band.ranges_within(piece));
+        for (range, position) in counted.flat_map(|range| stored.packed_within(range)) {
+            let (position, length) = (position as u32, range.len() as u32);
+            let (node, rank) = (NodeId(rank), Rank(rank));
+            expected.push(Dab { node, position, rank, length, offset: range.start });
+        }
+    }
+    let (pages, page) = page_of(lists);
+    let mut offers = Offers::of(stored, band, &pages);
+    let mut found = Vec::<Dab>::new();
+    while !offers.is_empty() {
+        let (unasked, known) = (offers.unasked_spans(stored), found.len());
+        for mut offered in offers.next_batch(stored) {
+            offered.offer.limit = offered.offer.limit.min(limit);
+            let answer = decode(&encode(&page.answer(&offered.offer))).unwrap();
+            offers.take(stored, offered, &answer, &mut found).unwrap();
+        }
+        assert!(found.len() - known <= limit as usize);
+        assert!(found[known..].iter().all(|dab| unasked.iter().any(|it| it.contains(dab.span()))));
+    }
+    found.sort_unstable();
+    expected.sort_unstable();
+    assert_eq!(found, expected);
+}
+
 proptest! {
     #[test]
     fn offers_find_every_want_once_however_pieces_overlap(
         pieces in prop::collection::vec((0..300u64, 1..200u64), 0..40),
         offered in prop::collection::btree_set(0..40u64, 1..20),
+        hole in (0..400u64, 1..50u64),
         limit in 1..20u32,
     ) {
-        let pieces = Vec::from_iter((0..).zip(pieces).map(|(rank, (start, length))| Want {
-            range: ByteRange::at(start, length),
-            node: NodeId(rank),
-            rank: Rank(rank),
-        }));
-        let listed = |want: &Want| {
-            let ranks = vec![(want.rank, Extents::from_iter([want.range]))];
-            (want.node, Listing { until: 500, ranks })
-        };
-        let mut merge = PageMerge::new(vec![0xa5; pieces.len() * PIECE_BYTES]);
-        for (node, listing) in pieces.iter().map(listed) {
-            merge.add(node, &listing).unwrap();
-        }
-        let page = merge.finish();
-        let extents: Extents = offered.iter().map(|slot| ByteRange::at(slot * 10, 7)).collect();
-        let mut expected = Vec::new();
-        for piece in &pieces {
-            expected.extend(extents.within(piece.range).map(|range| Want { range, ..*piece }));
-        }
-
-        let mut found = Vec::new();
-        let mut next = Some(Offer { page: Page { range: ByteRange::ALL, pieces: 40 }, extents, skip: 0, limit });
-        while let Some(offer) = next {
-            let answer = page.answer(&offer);
-            prop_assert!(answer.wants.len() <= limit as usize);
-            found.extend(answer.wants);
-            next = answer.resume.map(|resume| offer.resumed(resume));
-        }
-        found.sort_unstable();
-        expected.sort_unstable();
-        prop_assert_eq!(found, expected);
+        let list = |(start, length)| Extents::from_iter([ByteRange::at(start, length)]);
+        let stored = offered.iter().map(|slot| ByteRange::at(slot * 10, 7)).collect();
+        let band = whole(ByteRange::at(0, 500)).without(&[ByteRange::at(hole.0, hole.1)]).unwrap();
+        check_offers(&Vec::from_iter(pieces.into_iter().map(list)), &stored, &band, limit);
     }
+}
+
+/// The pieces of `length` bytes that one of so many `ranks` has, if they are dealt in turn.
+fn dealt(rank: u64, ranks: u64, length: u64, size: u64) -> Extents {
+    let starts = (rank * length..size).step_by((ranks * length) as usize);
+    starts.map(|start| ByteRange::new(start, size.min(start + length))).collect()
+}
+
+#[test]
+fn an_entry_of_more_pieces_than_a_message_has_is_offered_in_parts() {
+    let size = 400_000;
+    let lists = Vec::from_iter((0..5).map(|rank| dealt(rank, 5, 7, size)));
+    for stored in [dealt(1, 3, 11, size), dealt(0, 1, size, size)] {
+        check_offers(&lists, &stored, &whole(ByteRange::at(0, size)), 1 << 14);
+    }
+}
+
+#[test]
+fn a_survey_finds_who_wants_most_of_each_portion() {
+    let quarter = |number: u64| ByteRange::at(number * MIB, MIB);
+    let entry = |number| {
+        let extents = dealt(0, 2, 1000, 4 * MIB).within(quarter(number)).collect();
+        Entry { extents, data: Default::default() }
+    };
+    let last_tenth = ByteRange::new(3 * MIB - MIB / 5, 3 * MIB);
+    let lists = [quarter(0).cover(quarter(1)), quarter(3), last_tenth];
+    let (pages, page) = page_of(&lists.map(|range| Extents::from_iter([range])));
+    let entries = Vec::from_iter((0..4).map(entry));
+    let mut survey = Survey::of(&entries, &whole(ByteRange::at(0, 4 * MIB)), MIB * 3 / 4);
+    survey.offers(&pages).iter().for_each(|(_, offer)| survey.take(&page.answer(offer)));
+    let found = Vec::from_iter(survey.finish(segment(0, quarter(0), 1).id));
+    let tenths = |bytes: u64| (bytes * 10 + MIB / 2) / MIB;
+    let outline = |Portion { stats, .. }: &Portion| {
+        (tenths(stats.bytes), Vec::from_iter(stats.top.iter().map(|(it, n)| (it.0, tenths(*n)))))
+    };
+    let outlines = Vec::from_iter(found.iter().map(outline));
+    assert_eq!(outlines, [(10, vec![(0, 10)]), (6, vec![(1, 5), (2, 1)])]);
 }
 
 #[test]
@@ -107,6 +187,10 @@ fn cells(numbers: std::ops::Range<u64>, pieces: u64) -> Vec<(ByteRange, CellStat
     numbers.map(|number| (ByteRange::at(number * 8 * MIB, 8 * MIB), stats.clone())).collect()
 }
 
+fn homes(nodes: u32) -> Vec<Option<NodeId>> {
+    (0..nodes).map(|node| Some(NodeId(node))).collect()
+}
+
 #[test]
 fn each_segment_is_in_one_task_whole() {
     let band = gathered(1024);
@@ -115,12 +199,90 @@ fn each_segment_is_in_one_task_whole() {
     let [painting] = &plan.paintings[..] else { panic!("{plan:?}") };
     assert!(!plan.needs_clearing);
     assert_eq!(painting.bytes, Some(2048 * MIB));
-    assert!(painting.tasks.iter().all(|task| task.ranges() == band.ranges()));
-    assert!(painting.tasks.iter().flat_map(Band::members).eq(band.members()));
+    let tasks = painting.place([].iter(), &homes(768));
+    let parts = Vec::from_iter(tasks.iter().flat_map(|task| task.image.bands()));
+    assert!(parts.iter().all(|part| part.ranges() == band.ranges()));
+    let mut members = Vec::from_iter(parts.into_iter().flat_map(Band::members));
+    members.sort_by_key(|member| member.segment.id);
+    assert!(members.into_iter().eq(band.members()));
 
     let some = painting.pages.meeting(ByteRange::at(1000 * MIB, 300 * MIB));
     let sent: Pages = decode(&encode(&some)).unwrap();
     assert!(some.iter().count() > 1 && sent.iter().eq(some.iter()));
+}
+
+/// The pass in which 8 nodes read what 8 have gathered, a GiB each.
+fn large_painting() -> Painting {
+    let hull = ByteRange::at(0, 8192 * MIB);
+    let band = gathered(8).map_segments(|it| segment(it.id.serial, hull, 1024 * MIB));
+    let image = Manifest::of([vec![Band::new(vec![hull], band.members().cloned().collect())]]);
+    plan(&job(8), 8, &image, &cells(0..1024, 800)).unwrap().paintings.remove(0)
+}
+
+fn portion(serial: u32, end: u64, bytes: u64, node: u32) -> Portion {
+    let stats = CellStats { bytes, top: vec![(NodeId(node), bytes / 2)], ..CellStats::default() };
+    Portion { segment: segment(serial, ByteRange::ALL, 1).id, end, stats }
+}
+
+#[test]
+fn all_segments_are_surveyed_only_if_one_node_wants_much_of_a_probe() {
+    let painting = large_painting();
+    let serial = |band: &Band| band.members().next().unwrap().segment.id.serial;
+    let probes = Vec::from_iter(painting.probes().iter().map(serial));
+    assert_eq!(probes, [0, 3, 6]);
+    let mut found = Vec::from_iter(probes.iter().map(|it| portion(*it, MIB, 100, 0)));
+    assert_eq!(Vec::from_iter(painting.surveys(found.iter()).iter().map(serial)), [1, 2, 4, 5, 7]);
+    found.iter_mut().for_each(|portion| portion.stats.bytes = 500);
+    assert_eq!(painting.surveys(found.iter()), []);
+}
+
+#[test]
+fn a_node_reads_what_it_wants_most_in_tasks_that_get_smaller() {
+    let painting = large_painting();
+    // One node wants the first half of a segment, and the next node its second half.
+    let wanter = |serial: u32, offset: u64| (serial + (offset / (4096 * MIB)) as u32) % 8;
+    let nth = |serial, n: u64| {
+        portion(serial, (n + 1) * 128 * MIB, 16 * MIB, wanter(serial, n * 128 * MIB))
+    };
+    let found = Vec::from_iter((0..8).flat_map(|serial| (0..64).map(move |n| nth(serial, n))));
+    let tasks = painting.place(found.iter(), &homes(8));
+    for own in tasks.chunk_by(|a, b| a.reader == b.reader) {
+        let sizes = Vec::from_iter(own.iter().map(|task| task.bytes / MIB));
+        assert_eq!(sizes, [128, 128, 128, 128, 128, 128, 80, 64, 32, 32, 16, 16, 16]);
+        for band in own.iter().flat_map(|task| task.image.bands()) {
+            let serial = band.members().next().unwrap().segment.id.serial;
+            let ends = [band.hull().start, band.hull().end - 1];
+            assert_eq!(ends.map(|offset| wanter(serial, offset) as usize), [own[0].reader; 2]);
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn every_byte_is_in_one_task_whatever_surveys_have_found(
+        found in prop::collection::vec((0..9u32, 0..9000 * MIB, 0..99 * MIB, 0..12u32), 0..200),
+    ) {
+        let found = Vec::from_iter(found.into_iter().map(|it| portion(it.0, it.1, it.2, it.3)));
+        let mut parts = vec![Vec::new(); 8];
+        for task in large_painting().place(found.iter(), &homes(8)) {
+            prop_assert!(task.image.is_sound());
+            for band in task.image.bands() {
+                parts[band.members().next().unwrap().segment.id.serial as usize].push(band.hull());
+            }
+        }
+        for mut ranges in parts {
+            ranges.sort_unstable();
+            let end = ranges.iter().try_fold(0, |end, it| (it.start == end).then_some(it.end));
+            prop_assert_eq!(end, Some(8192 * MIB));
+        }
+    }
+}
+
+#[test]
+fn a_million_pieces_a_node_are_read_in_one_round() {
+    let image = Manifest::of([vec![Band::whole(segment(0, ByteRange::at(0, 1 << 37), 1 << 37))]]);
+    let plan = plan(&job(512), 512, &image, &cells(0..16_384, 30_000)).unwrap();
+    assert_eq!(plan.paintings.len(), 1);
 }
 
 #[test]
@@ -137,17 +299,6 @@ fn few_writers_little_data_and_tiny_pieces_are_read_by_ranges() {
 }
 
 #[test]
-fn runs_are_long_if_a_window_of_the_file_has_few() {
-    let are_long = |run: u64, period: u64| {
-        let extents = (0..64).map(|number| ByteRange::at(number * period, run)).collect();
-        has_long_runs(&job(16), &[crate::image::Entry { extents, data: Default::default() }])
-    };
-    assert!(are_long(4 * MIB, 512 * MIB));
-    assert!(are_long(MIB / 8, MIB / 4));
-    assert!(!are_long(MIB / 8, 8 * MIB));
-}
-
-#[test]
 fn many_writers_that_do_not_interleave_are_read_by_ranges() {
     let side_by_side = gathered(32).map_segments(|it| {
         segment(it.id.serial, ByteRange::at(u64::from(it.id.serial) * 2 * MIB, 2 * MIB), 2 * MIB)
@@ -160,10 +311,12 @@ fn layers_are_painted_oldest_first_in_each_round_of_pages_and_over_zeros_if_ther
     let hole = ByteRange::at(MIB, 60 * MIB);
     let update = Band::whole(segment(99, hole, MIB));
     let image = Manifest::of([vec![update], vec![gathered(32).without(&[hole]).unwrap()]]);
-    let plan = plan(&job(4), 4, &image, &cells(0..8, 400_000)).unwrap();
+    let plan = plan(&job(1), 1, &image, &cells(0..8, 200_000)).unwrap();
     assert!(plan.needs_clearing);
-    let outline =
-        |it: &Painting| (it.pages.hull().start / MIB, it.tasks[0].is_gathered(), it.bytes);
+    let outline = |it: &Painting| {
+        let is_gathered = it.place([].iter(), &homes(1))[0].image.fingerprint_key().is_some();
+        (it.pages.hull().start / MIB, is_gathered, it.bytes)
+    };
     assert_eq!(
         Vec::from_iter(plan.paintings.iter().map(outline)),
         [(0, true, None), (0, false, None), (32, true, None), (32, false, None)]

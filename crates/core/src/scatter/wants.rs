@@ -1,6 +1,6 @@
 //! Who wants which bytes of one page.
 //!
-//! Ranks may ask for the same bytes, and one may ask for all. So the pieces are kept apart by the power of
+//! Ranks may ask for the same bytes, and one may ask for all. If any do, the pieces are kept apart by the power of
 //! two of their length. Within such a class, those that meet a range start near it or in it.
 //!
 //! Answers depend only on the listings and their order, so an offer can be resumed at another keeper.
@@ -10,9 +10,10 @@
 use std::collections::BTreeMap;
 use std::ops::{DerefMut, Range};
 
+use super::Marks;
 use crate::codec::Malformed;
 use crate::message::job::Listing;
-use crate::message::post::{MAX_REPLY_PIECES, Offer, Want, Wanted};
+use crate::message::post::{MAX_REPLY_PIECES, Offer, Wanted};
 use crate::{ByteRange, NodeId, Rank};
 
 /// The memory that a page takes for each of its pieces.
@@ -36,6 +37,7 @@ impl Held {
         (self.holder < 1 << HOLDER_BITS).then_some(packed.to_ne_bytes())
     }
 
+    #[inline]
     fn unpack(packed: &Packed) -> Self {
         let packed = u128::from_ne_bytes(*packed);
         let start = (packed >> 64) as u64;
@@ -107,14 +109,46 @@ impl<M: DerefMut<Target = [u8]>> PageMerge<M> {
     /// The page, once every node has been listed to its end.
     pub fn finish(mut self) -> PageWants<M> {
         let pieces = &mut self.memory.as_chunks_mut().0[..self.count];
-        pieces.sort_unstable_by_key(|piece| (class_of(piece), u128::from_ne_bytes(*piece)));
+        pieces.sort_unstable_by_key(|piece| u128::from_ne_bytes(*piece));
         let mut classes = Vec::new();
-        let mut start = 0;
-        for class in pieces.chunk_by(|a, b| class_of(a) == class_of(b)) {
-            classes.push((class_of(&class[0]), start..start + class.len()));
-            start += class.len();
+        if pieces.is_sorted_by(|a, b| Held::unpack(a).range.end <= Held::unpack(b).range.start) {
+            classes.push(Class { longest: None, places: 0..pieces.len() });
+        } else {
+            pieces.sort_unstable_by_key(|piece| (class_of(piece), u128::from_ne_bytes(*piece)));
+            for class in pieces.chunk_by(|a, b| class_of(a) == class_of(b)) {
+                let start = classes.last().map_or(0, |last: &Class| last.places.end);
+                let places = start..start + class.len();
+                classes.push(Class { longest: Some(class_of(&class[0])), places });
+            }
         }
         PageWants { memory: self.memory, holders: self.holders, classes }
+    }
+}
+
+/// Pieces in the order of their starts.
+#[derive(Clone)]
+struct Class {
+    /// A length that none exceeds, unless none overlaps another.
+    longest: Option<u64>,
+    places: Range<usize>,
+}
+
+impl Class {
+    /// Leaves out the first of its `pieces`, which cannot reach `offset`. That costs less the fewer they are.
+    #[inline]
+    fn skip_to(&mut self, pieces: &[Packed], offset: u64) {
+        let is_before = |piece: &Packed| {
+            let range = Held::unpack(piece).range;
+            self.longest.map_or(range.end, |longest| range.start + longest) <= offset
+        };
+        let own = &pieces[self.places.clone()];
+        let (mut passed, mut step) = (0, 1);
+        while own.get(passed + step - 1).is_some_and(is_before) {
+            passed += step;
+            step *= 4;
+        }
+        let next = &own[passed..own.len().min(passed + step - 1)];
+        self.places.start += passed + next.partition_point(is_before);
     }
 }
 
@@ -122,47 +156,35 @@ impl<M: DerefMut<Target = [u8]>> PageMerge<M> {
 pub struct PageWants<M> {
     memory: M,
     holders: Vec<(NodeId, Rank)>,
-    /// A length that no piece of the class exceeds, and the places of its pieces.
-    classes: Vec<(u64, Range<usize>)>,
+    classes: Vec<Class>,
 }
 
 impl<M: DerefMut<Target = [u8]>> PageWants<M> {
     /// Who wants the bytes of `offer`.
     pub fn answer(&self, offer: &Offer) -> Wanted {
         let limit = offer.limit.clamp(1, MAX_REPLY_PIECES) as usize;
-        let mut wants = Vec::new();
+        let pieces = self.memory.as_chunks().0;
+        let mut classes = self.classes.clone();
+        let mut wants = Marks::default();
         let mut skip = offer.skip;
         for extent in offer.extents.iter() {
-            for want in self.within(extent).skip(skip as usize) {
-                if wants.len() == limit {
-                    return Wanted { wants, resume: Some((extent.start, skip)) };
+            let mut found = 0;
+            for class in &mut classes {
+                class.skip_to(pieces, extent.start);
+                let rest = pieces[class.places.clone()].iter().map(Held::unpack);
+                for held in rest.take_while(|held| held.range.start < extent.end) {
+                    let Some(range) = held.range.intersect(extent) else { continue };
+                    if found >= skip {
+                        if wants.count() == limit {
+                            return Wanted { wants, resume: Some((extent.start, found)) };
+                        }
+                        wants.push(range, self.holders[held.holder]);
+                    }
+                    found += 1;
                 }
-                wants.push(want);
-                skip += 1;
             }
             skip = 0;
         }
         Wanted { wants, resume: None }
-    }
-
-    /// The pieces that meet `range`, cut to it.
-    fn within(&self, range: ByteRange) -> impl Iterator<Item = Want> + '_ {
-        self.classes.iter().flat_map(move |(longest, places)| {
-            let class = &self.memory.as_chunks().0[places.clone()];
-            let is_before = |piece: &_| Held::unpack(piece).range.start + longest <= range.start;
-            let rest = class[class.partition_point(is_before)..].iter().map(Held::unpack);
-            rest.take_while(move |held| held.range.start < range.end).filter_map(move |held| {
-                let (node, rank) = self.holders[held.holder];
-                Some(Want { range: held.range.intersect(range)?, node, rank })
-            })
-        })
-    }
-}
-
-impl Offer {
-    /// What is left to ask after an answer that ended with this `resume`.
-    pub fn resumed(&self, (start, skip): (u64, u32)) -> Self {
-        let extents = self.extents.within(ByteRange::new(start, self.page.range.end)).collect();
-        Self { extents, skip, ..*self }
     }
 }

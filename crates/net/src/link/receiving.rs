@@ -106,7 +106,7 @@ impl Link {
         let budget = budget.lent_to((length < SHORT_BULK).into());
         let permit = budget.reserve(Buffer::footprint(length)).await;
         self.0.admitting.store(false, Relaxed);
-        let buffer = match service.arena.as_ref().filter(|(wanted, _)| *wanted == kind) {
+        let buffer = match service.arenas.iter().find(|(wanted, _)| *wanted == kind) {
             Some((_, arena)) => arena.buffer(length, length)?,
             None => Buffer::new(length)?,
         };

@@ -67,8 +67,8 @@ pub struct Service {
     handlers: Arc<BTreeMap<u8, Handler>>,
     /// Bulk data waits in the socket until this has room for it.
     pub(crate) admission: Option<Budget>,
-    /// The bulk data of this kind of request lies in this arena, if that has a slot for it.
-    pub(crate) arena: Option<(u8, Arena)>,
+    /// The bulk data of these kinds of request lies in an arena, if that has a slot for it.
+    pub(crate) arenas: Vec<(u8, Arena)>,
     /// The bulk data of this kind of request waits for this budget instead.
     pub(crate) admission_apart: Option<(u8, Budget)>,
     /// The kind of request whose handler checks its bulk data, and the blocks in which that is summed.
@@ -95,7 +95,7 @@ pub struct Router<S> {
     state: Arc<S>,
     handlers: BTreeMap<u8, Handler>,
     admission: Option<Budget>,
-    arena: Option<(u8, Arena)>,
+    arenas: Vec<(u8, Arena)>,
     admission_apart: Option<(u8, Budget)>,
     checks_itself: Option<(u8, usize)>,
 }
@@ -107,7 +107,7 @@ impl<S: Send + Sync + 'static> Router<S> {
             state,
             handlers: BTreeMap::new(),
             admission: None,
-            arena: None,
+            arenas: Vec::new(),
             admission_apart: None,
             checks_itself: None,
         }
@@ -157,8 +157,9 @@ impl<S: Send + Sync + 'static> Router<S> {
     }
 
     /// Has the bulk data of one kind of request received into `arena`, once it has been admitted.
-    pub fn sharing<R: Request>(self, arena: Arena) -> Self {
-        Self { arena: Some((R::KIND, arena)), ..self }
+    pub fn sharing<R: Request>(mut self, arena: Arena) -> Self {
+        self.arenas.push((R::KIND, arena));
+        self
     }
 
     /// As [`Self::admitting`], with a `budget` of its own for one kind of request. A request that is passed on
@@ -175,8 +176,8 @@ impl<S: Send + Sync + 'static> Router<S> {
 
     /// The service.
     pub fn build(self) -> Service {
-        let Self { handlers, admission, arena, admission_apart, checks_itself, .. } = self;
-        Service { handlers: Arc::new(handlers), admission, arena, admission_apart, checks_itself }
+        let Self { handlers, admission, arenas, admission_apart, checks_itself, .. } = self;
+        Service { handlers: Arc::new(handlers), admission, arenas, admission_apart, checks_itself }
     }
 }
 

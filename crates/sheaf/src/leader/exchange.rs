@@ -10,12 +10,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::try_join_all;
-use sheaf_aggregator::LocalNode;
+use sheaf_aggregator::{Coat, LocalNode};
 use sheaf_coordinator::Context;
 use sheaf_core::memory::NoMemory;
 use sheaf_core::message::aggregator::TaskResult;
 use sheaf_core::message::job::{Describe, List, Listed, PingRanks, Stale};
-use sheaf_core::message::post::{ClearRank, PaintRank, Pass, Relay};
+use sheaf_core::message::post::{ClearRank, HandOver, Pass, Relay};
 use sheaf_core::message::rank::{RunStrand, StrandBytes, StrandProgress};
 use sheaf_core::message::share::{
     BorrowSlot, Deliver, LentSlot, NotMoved, Pull, ReturnSlot, Share,
@@ -25,7 +25,7 @@ use sheaf_core::{AttemptId, ObjectId, Rank, timeouts};
 use sheaf_net::{Answer, Budget, Buffer, Incoming, Link, Router, Service, ensure_room};
 
 use super::census::ping_all;
-use super::shares::not_moved;
+use super::painter::not_moved;
 use super::state::{Leader, LeaderState};
 use crate::permits::{PermitHolder, TransferPermits};
 
@@ -54,6 +54,7 @@ impl Leader {
             })
             .on(async |leader, _: Incoming<PingRanks>| leader.ping_ranks().await)
             .sharing::<Deliver>(self.memory.arena.clone())
+            .sharing::<HandOver>(self.memory.arena.clone())
             .including(&aggregator)
             .including(&sheaf_coordinator::deputy_service(&self.context))
             .admitting(self.memory.parcels.clone())
@@ -148,14 +149,13 @@ impl LocalNode for Leader {
         self.give_share(&share, bytes).await
     }
 
-    async fn paint(
-        &self,
-        rank: Rank,
-        request: PaintRank,
-        bytes: Vec<Bytes>,
-    ) -> Result<(), NotMoved> {
-        let link = self.link_to(rank, request.attempt)?;
-        link.exchange(&request, bytes).await.map_err(not_moved)?.0
+    fn slot(&self, length: usize, shared: usize) -> Result<Buffer, NoMemory> {
+        self.memory.arena.buffer(length, shared)
+    }
+
+    async fn paint(&self, attempt: AttemptId, coats: Vec<Coat>) -> Result<(), NotMoved> {
+        let links = || self.state.read(|state| state.is_in(attempt).then(|| state.ranks.clone()));
+        self.memory.painter.paint(attempt, coats, links).await
     }
 
     async fn clear(&self, attempt: AttemptId, pass: Pass) -> Result<u64, NotMoved> {

@@ -9,6 +9,7 @@ use sheaf_core::memory::MemoryPlan;
 use sheaf_core::{Cluster, timeouts};
 use sheaf_net::{Arena, Budget, Buffer, Host};
 
+use super::painter::Painter;
 use crate::settings::Settings;
 
 pub struct LeaderMemory {
@@ -19,6 +20,7 @@ pub struct LeaderMemory {
     /// Whoever holds some of this waits only for a rank.
     pub packets: Budget,
     pub arena: Arena,
+    pub painter: Arc<Painter>,
     /// The slots that an aggregator on this node is copying, by their tickets.
     lent: Arc<Mutex<BTreeMap<u64, Buffer>>>,
 }
@@ -30,11 +32,14 @@ impl LeaderMemory {
         // A leader that shares its limit keeps more than this only while its aggregator has a permit.
         sheaf_net::retain_buffers(plan.buffers_of_leader(has_aggregator && !plan.is_shared));
         let slots = if settings.shared_windows { plan.slots_of_leader(has_aggregator) } else { 0 };
+        let packets = Budget::new(plan.packets);
+        let arena = Arena::new(host, slots, cluster.group_bytes() as usize);
         Self {
             plan,
+            painter: Painter::new(host, cluster, arena.clone(), packets.clone()),
             parcels: Budget::new(plan.parcels),
-            packets: Budget::new(plan.packets),
-            arena: Arena::new(host, slots, cluster.group_bytes() as usize),
+            packets,
+            arena,
             lent: Arc::default(),
         }
     }

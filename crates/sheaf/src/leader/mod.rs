@@ -16,6 +16,7 @@
 //! - [`census`]: counting who holds how much of each cell.
 //! - [`roll_call`]: asking every rank whether it is still waiting for the coordinator.
 //! - [`state`], [`neighbour`] and [`memory`]: what all of those share.
+//! - [`painter`]: handing the bytes of a scattered restart to the ranks.
 
 mod calls;
 mod census;
@@ -25,6 +26,7 @@ mod joining;
 mod meeting;
 mod memory;
 mod neighbour;
+mod painter;
 mod polls;
 mod reconnect;
 mod roll_call;

@@ -20,8 +20,9 @@ use sheaf_core::message::share::{
 };
 use sheaf_core::window::Parcel;
 use sheaf_core::{AttemptId, Rank};
-use sheaf_net::{Buffer, InjectedBug, Link, LinkError};
+use sheaf_net::{Buffer, InjectedBug, Link};
 
+use super::painter::not_moved;
 use super::state::Leader;
 
 impl Leader {
@@ -130,13 +131,5 @@ impl Leader {
         self.state.read(|state| {
             state.ranks.get(&rank).filter(|_| state.is_in(attempt)).cloned().ok_or(Stale)
         })
-    }
-}
-
-/// What it means for an aggregator that a request to a rank got no reply.
-pub(super) fn not_moved(error: LinkError) -> NotMoved {
-    match error {
-        LinkError::NoMemory(error) | LinkError::PeerHasNoMemory(error) => error.into(),
-        _ => Stale.into(),
     }
 }

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use sheaf_core::message::job::Stale;
-use sheaf_core::message::post::{ClearRank, PaintRank, Pass};
-use sheaf_core::message::share::NotMoved;
+use sheaf_core::message::post::{ClearRank, PaintRank, Pass, Stroke};
+use sheaf_core::message::share::{CopyResult, NotMoved};
 use sheaf_core::{AttemptId, ByteRange, MAX_FILE_SIZE};
 use sheaf_net::{Incoming, Step};
 
@@ -21,19 +21,34 @@ static ZEROS: [u8; 16 << 10] = [0; _];
 impl Lender {
     pub(super) async fn paint(
         self: Arc<Self>,
-        Incoming { request: PaintRank { attempt, strokes }, mut bulk, .. }: Incoming<PaintRank>,
-    ) -> Result<(), NotMoved> {
-        let lengths = strokes.iter().map(|stroke| stroke.extents.bytes());
-        if lengths.fold(0, u64::saturating_add) != bulk.len() as u64 {
-            return Err(Stale.into());
-        }
+        Incoming { request: PaintRank { attempt, strokes }, bulk, .. }: Incoming<PaintRank>,
+    ) -> Result<CopyResult, NotMoved> {
         self.host.step(Step::RankCopying).await;
-        for stroke in strokes {
-            let bytes = bulk.split_to(stroke.extents.bytes() as usize);
-            let give = || self.give(attempt, stroke.extents.iter(), [&bytes[..]]);
-            self.in_pass(attempt, stroke.pass, give)?;
+        for stroke in &strokes {
+            let Some(slot) = stroke.slot else {
+                stroke.lies_within(bulk.len() as u64).then_some(()).ok_or(Stale)?;
+                self.paint_from(attempt, stroke, &bulk)?;
+                continue;
+            };
+            let Some(slab) = self.map(slot.memory) else { return Ok(CopyResult::Unavailable) };
+            #[allow(unsafe_code)]
+            // SAFETY: the leader has lent this slot to its ranks, for reading, until they answer.
+            self.paint_from(attempt, stroke, unsafe { slab.bytes(slot.indices()) })?;
         }
-        Ok(())
+        Ok(CopyResult::Copied)
+    }
+
+    /// Takes the bytes of `stroke`, which lies within `bytes`.
+    fn paint_from(
+        &self,
+        attempt: AttemptId,
+        stroke: &Stroke,
+        bytes: &[u8],
+    ) -> Result<(), NotMoved> {
+        let place = |(range, at): (ByteRange, u32)| &bytes[at as usize..][..range.len() as usize];
+        let ranges = stroke.marks.iter().map(|(range, _)| range);
+        let give = || self.give(attempt, ranges, stroke.marks.iter().map(place));
+        self.in_pass(attempt, stroke.pass, give)
     }
 
     pub(super) async fn clear(

@@ -121,9 +121,10 @@ async fn late_bytes_of_an_earlier_pass_do_not_cover_those_of_a_later_one() {
     let rig = Rig::new().await;
     let _loan = rig.lend(Direction::Give);
     let paint = async |attempt, pass, start, bytes: &'static str| {
-        let extents = [ByteRange::at(start, bytes.len() as u64)].into_iter().collect();
-        let request = PaintRank { attempt, strokes: vec![Stroke { pass: Pass(pass), extents }] };
-        rig.link.exchange(&request, vec![Bytes::from(bytes)]).await.unwrap().0
+        let marks = [(ByteRange::at(start, bytes.len() as u64), 0)].into_iter().collect();
+        let strokes = vec![Stroke { pass: Pass(pass), slot: None, marks }];
+        let request = PaintRank { attempt, strokes };
+        rig.link.exchange(&request, vec![Bytes::from(bytes)]).await.unwrap().0.map(drop)
     };
     let clear = ClearRank { attempt: ATTEMPT, pass: Pass(1), from: 0 };
     assert_eq!(rig.link.call(&clear).await.unwrap(), Ok((6, 14)));

@@ -1,9 +1,12 @@
 //! Reading one entry as it is stored, for a reader that goes by segments and not by ranges of the file.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use futures::future::try_join_all;
-use sheaf_core::image::Entry;
-use sheaf_core::{ByteRange, SheafError};
+use sheaf_core::image::{Blob, Entry};
+use sheaf_core::{ByteRange, SheafError, Status};
+use sheaf_net::{Buffer, Permit};
 
 use super::indexes;
 use crate::SegmentReader;
@@ -13,80 +16,101 @@ const GAPS_IN_STRIPE: u64 = 4;
 
 /// Some or all of the bytes of one entry, which have been checked.
 pub struct StoredWindow {
-    /// Each extent, and where it starts in the entry's data.
-    extents: Vec<(ByteRange, u64)>,
     /// What has been read, in order, and where each chunk starts in the entry's data.
     chunks: Vec<(u64, Bytes)>,
+}
+
+/// A chunk that keeps the room of its window for as long as any part of it lives.
+struct Counted(Bytes, #[allow(dead_code, reason = "it is only held")] Arc<Permit>);
+
+impl AsRef<[u8]> for Counted {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
 }
 
 impl StoredWindow {
     /// The most memory that reading `entry` takes.
     pub fn footprint(reader: &dyn SegmentReader, entry: &Entry) -> usize {
-        let data = reader.footprint(&entry.data, ByteRange::at(0, entry.extents.bytes()));
-        data + indexes::footprint(entry) + entry.extents.count() * size_of::<(ByteRange, u64)>()
+        let whole = ByteRange::at(0, entry.extents.bytes());
+        let in_one_buffer = Buffer::footprint(whole.len() as usize);
+        reader.footprint(&entry.data, whole).max(in_one_buffer) + indexes::footprint(entry)
     }
 
-    /// Reads the `needed` ranges of the file, each of which lies in one extent of `entry`. They may overlap,
-    /// and be in any order.
+    /// Reads the `needed` spans of the data of `entry`, within the `room` of its [footprint](Self::footprint).
+    /// They may overlap, and be in any order. `place` may give one buffer for all of them.
     pub async fn read(
         reader: &dyn SegmentReader,
         entry: &Entry,
-        needed: Vec<ByteRange>,
+        needed: impl Iterator<Item = ByteRange>,
+        room: Permit,
+        place: impl FnOnce(usize) -> Option<Buffer>,
     ) -> Result<Self, SheafError> {
-        let extents = entry.extents.packed_within(ByteRange::ALL).collect();
-        let mut window = Self { extents, chunks: Vec::new() };
-        let mut spans: Vec<_> = needed.into_iter().filter_map(|it| window.span_of(it)).collect();
-        spans.sort_unstable();
-        join(&mut spans, reader.stripe() / GAPS_IN_STRIPE);
-        let footprint = |span: &ByteRange| reader.footprint(&entry.data, *span);
+        let gap = reader.stripe() / GAPS_IN_STRIPE;
         let whole = ByteRange::at(0, entry.extents.bytes());
+        // A file is read in whole blocks, and only those can be read into their places.
+        let block = if let Blob::File(file) = &entry.data { file.block.into() } else { 1 };
+        let blocks = |span: &ByteRange| {
+            ByteRange::new(
+                span.start / block * block,
+                span.end.next_multiple_of(block).min(whole.end),
+            )
+        };
+        let mut spans = Vec::from_iter(needed);
+        join(&mut spans, gap);
+        spans = spans.iter().map(blocks).collect();
+        spans.sort_unstable();
+        join(&mut spans, gap);
+        let footprint = |span: &ByteRange| reader.footprint(&entry.data, *span);
         if spans.iter().map(footprint).sum::<usize>() > footprint(&whole) {
             join(&mut spans, whole.len());
         }
-        let reads = Vec::from_iter(spans.iter().map(|span| reader.read_entry(entry, *span, None)));
+        let mut place = place(spans.iter().map(|span| span.len() as usize).sum());
+        let read = |span: &ByteRange| {
+            let place = place.as_mut().and_then(|rest| rest.split_to(span.len() as usize));
+            reader.read_entry(entry, *span, place)
+        };
+        let reads = Vec::from_iter(spans.iter().map(read));
         let chunks_of_spans = try_join_all(reads).await?;
+        let room = Arc::new(room);
+        let mut window = Self { chunks: Vec::new() };
         for (span, chunks) in spans.iter().zip(chunks_of_spans) {
             let mut start = span.start;
-            for chunk in chunks {
+            for chunk in chunks.into_iter().filter(|chunk| !chunk.is_empty()) {
                 let length = chunk.len() as u64;
-                window.chunks.push((start, chunk));
+                window.chunks.push((start, Bytes::from_owner(Counted(chunk, room.clone()))));
                 start += length;
+            }
+            if start != span.end {
+                return Err(Status::Corrupt.because("an entry has fewer bytes than its index says"));
             }
         }
         Ok(window)
     }
 
-    /// Copies `range` of the file `into` a slice of its length. Fails unless it has been read.
-    #[must_use]
-    pub fn copy(&self, range: ByteRange, mut into: &mut [u8]) -> Option<()> {
-        let mut position = self.span_of(range)?.start;
-        let first = self.chunks.partition_point(|(start, _)| *start <= position).checked_sub(1)?;
-        let mut chunks = self.chunks[first..].iter();
-        while !into.is_empty() {
-            let (start, chunk) = chunks.next()?;
-            let bytes = chunk.get(position.checked_sub(*start)? as usize..)?;
-            let (now, later) = into.split_at_mut(bytes.len().min(into.len()));
-            now.copy_from_slice(&bytes[..now.len()]);
-            position += now.len() as u64;
-            into = later;
-        }
-        Some(())
+    /// What has been read, in order.
+    pub fn chunks(&self) -> impl Iterator<Item = &Bytes> {
+        self.chunks.iter().map(|(_, chunk)| chunk)
     }
 
-    /// Where `range` is in the entry's data, if one extent has all of it.
-    fn span_of(&self, range: ByteRange) -> Option<ByteRange> {
-        let index = self.extents.partition_point(|(extent, _)| extent.end <= range.start);
-        let (extent, position) = self.extents.get(index).filter(|(it, _)| it.contains(range))?;
-        Some(ByteRange::at(position + (range.start - extent.start), range.len()))
+    /// The parts of `span`, which must have been needed: each with the number of its chunk, that chunk, and its
+    /// range there.
+    pub fn parts_of(&self, span: ByteRange) -> impl Iterator<Item = (usize, &Bytes, ByteRange)> {
+        let first =
+            self.chunks.partition_point(|(start, _)| *start <= span.start).saturating_sub(1);
+        self.chunks[first..].iter().zip(first..).map_while(move |((start, chunk), number)| {
+            let part = ByteRange::at(*start, chunk.len() as u64).intersect(span)?;
+            Some((number, chunk, part.relative_to(*start)))
+        })
     }
 }
 
-/// Joins those of the sorted `spans` that are no more than `gap` apart.
+/// Joins neighbours among `spans` that are no more than `gap` apart.
 fn join(spans: &mut Vec<ByteRange>, gap: u64) {
     spans.dedup_by(|next, last| {
-        let is_near = next.start <= last.end + gap;
+        let is_near = next.start <= last.end + gap && last.start <= next.end + gap;
         if is_near {
-            last.end = last.end.max(next.end);
+            *last = last.cover(*next);
         }
         is_near
     });

@@ -90,6 +90,7 @@ impl Fences {
             Task::Scatter(cell, ..) if cell.image.fingerprint_key().is_some() => {
                 world.count("scattered")
             }
+            Task::Survey(..) => world.count("surveyed"),
             Task::Scatter(..) => world.count("updates scattered"),
             _ => {}
         }

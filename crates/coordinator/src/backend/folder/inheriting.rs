@@ -40,6 +40,7 @@ pub fn tasks_for(
         task: Arc::new(kind(share.to_vec())),
         stats: CellStats { bytes: bytes_in(share), ..CellStats::default() },
         owner: None,
+        first_in_line: None,
     };
     segments.chunks(each).map(task).collect()
 }
