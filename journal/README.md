@@ -31,6 +31,7 @@ Older entries use words that the code has since dropped:
 | [strands](strands.md) | Waiting ranks write and read their own bytes |
 | [one-pipeline](one-pipeline.md) | One loop for saves, one for restarts, and one plan of memory |
 | [leader-on-all-cores](leader-on-all-cores.md) | Beyond 1,024 strands a leader's threads run on the waiting ranks' cores |
+| [processor-time](processor-time.md) | Bulk is sealed beside TLS, a reader sleeps through a slow stripe, and where the rest of a GB's time goes |
 | [wire](wire.md) | A strand sends a group a stripe at a time, and a reader is woken once a stripe |
 | [compression](compression.md) | A window is encoded in place, while storage is the limit and cores are idle |
 | [many-small-variables](many-small-variables.md) | Short strands, digests of lists and cheaper expiry make a small save four times as fast |

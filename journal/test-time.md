@@ -148,3 +148,4 @@ So one commit, 09a346f2, was then built both ways. The same idle machine ran eac
 **The parallel build costs nothing that can be seen, and stays.** The hot loops are ring's assembly, the C library's copies and explicit vector code, which no inlining changes.
 Nor did 09a346f2 show the slow restart, although it has the checksums: its 0.79 s lies within the range of 5ba9d2ef above. One thing is unexplained. The third restart
 of a run was the slowest in all six runs with 16 units, of this commit and the next, at 0.88 to 1.03 s. With one unit it took 0.78 to 0.90 s. That build always ran first.
+A later comparison with 5ba9d2ef, both with 16 units, showed [the slow restart again](processor-time.md#the-result-every-aim-is-missed). So its cause is in the code or in the benchmark, and is still to be found.

@@ -147,7 +147,7 @@ class Rig:
         for line in job.stderr:
             if " took " in line:
                 ends.append(time.monotonic())
-            else:
+            elif not line.startswith("{"):
                 sys.stderr.write(line)
         report = job.stdout.read()
         if job.wait():

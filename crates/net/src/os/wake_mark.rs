@@ -1,7 +1,7 @@
 //! How many bytes a TCP socket must hold before its reader is woken.
 //!
 //! A stripe arrives in packets of at most 64 KiB, and waking for each costs more than copying it. So a reader
-//! that awaits a long run of bytes sleeps until they are there. See journal/wire.md.
+//! that awaits a long run of bytes sleeps until they are there. See journal/processor-time.md.
 
 use std::io;
 use std::pin::Pin;
