@@ -801,3 +801,11 @@ The tasks of `slurm/rig.py` now meet at a fresh place in each launch. No check h
 | `cells_with_more_pieces_than_a_page_…` | a page has at most 1,024 pieces, and not 2,048 | the lower limit |
 | `late_bytes_of_an_earlier_pass_…` | a stroke has marks in place of extents | the same test |
 | `runs_are_long_if_a_window_of_the_file_has_few` | deleted with the chooser that it tested | none is needed |
+
+## Bulk beside TLS
+
+| test | what changed | what is as strict |
+| --- | --- | --- |
+| `a_short_frame_wakes_a_reader_that_has_waited_for_long_bulk` | No timer rescues its reader now, so a mark that is left high hangs it | the same test |
+| the fuzzer's `frames` | It seals encrypted bulk in the new format | the same target |
+| `servers/sealed_write_is_not_checked_against_its_writer` | Its text is the same. But its bit now flips before the bytes are opened, so a tag notices it, and the checksum is not reached | `a_write_that_was_damaged_on_the_way_closes_its_link_and_is_not_stored` reaches the checksum, with and without encryption. No script flips a bit after the opening |
