@@ -14,6 +14,7 @@ python-package: tools
 
 # Against what is installed, as a user would have it, but in a build that has the fault hooks.
 test-bindings: tools python-package
+	scripts/install-torch $(TARGET_DIR)/torch
 	$(MAKE) install install-debug PROFILE=dev PREFIX=$(TARGET_DIR)/installed DESTDIR= \
 		FFLAGS="-O2 -std=f2018 -Wall -Werror"
 	$(CARGO) build $(PRODUCTS) --example arrays --example checkpoint

@@ -173,9 +173,11 @@ class Job:
 
     def load_into(self, file: Name, arrays: Arrays, checkpoint: int | None = None) -> int:
         """Fills arrays from a checkpoint, or from the newest, and gives its number."""
+        return self._load_with(file, lambda _: arrays, checkpoint)
 
+    def _load_with(self, file: Name, layout_for: Callable[[Checkpoint], Arrays], checkpoint: int | None) -> int:
         def fill(found: Checkpoint) -> int:
-            blocks = describe(arrays, found.arrays)
+            blocks = describe(layout_for(found), found.arrays)
             number = self._job.load(found._pinned, blocks)
             for block in blocks:
                 block.staged.hand_back()
@@ -218,12 +220,16 @@ class Job:
         That is 0 only if the file has no checkpoint. This job's first save of the file sets aside
         the damaged ones that were passed over.
         """
+        return self._resume_with(file, lambda _: layout)
+
+    def _resume_with(self, file: Name, layout_for: Callable[[Checkpoint], Arrays]) -> int:
         interruptions: list[BaseException] = []
         blocks: list[NativeBlock] = []
 
         def blocks_for(found: _native.Pinned) -> list[NativeBlock]:
             try:
-                blocks[:] = describe(layout, Checkpoint(found).arrays)
+                checkpoint = Checkpoint(found)
+                blocks[:] = describe(layout_for(checkpoint), checkpoint.arrays)
             except (KeyboardInterrupt, SystemExit) as interruption:
                 interruptions.append(interruption)
                 raise ValueError(_refusal(interruption)[0]) from interruption
