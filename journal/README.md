@@ -29,6 +29,7 @@ Older entries use words that the code has since dropped:
 | [inside-a-node](inside-a-node.md) | A rank copies its own bytes, since `process_vm_readv` could touch a buffer after its call |
 | [shared-windows](shared-windows.md) | Ranks copy straight into a window in shared memory, which saves a copy |
 | [strands](strands.md) | Waiting ranks write and read their own bytes |
+| [layouts](layouts.md) | Boxes and maps stay repeats of shared patterns, in file order, from the call to the index |
 | [one-pipeline](one-pipeline.md) | One loop for saves, one for restarts, and one plan of memory |
 | [leader-on-all-cores](leader-on-all-cores.md) | Beyond 1,024 strands a leader's threads run on the waiting ranks' cores |
 | [processor-time](processor-time.md) | Bulk is sealed beside TLS, a reader sleeps through a slow stripe, and where the rest of a GB's time goes |

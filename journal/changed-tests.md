@@ -809,3 +809,12 @@ The tasks of `slurm/rig.py` now meet at a fresh place in each launch. No check h
 | `a_short_frame_wakes_a_reader_that_has_waited_for_long_bulk` | No timer rescues its reader now, so a mark that is left high hangs it | the same test |
 | the fuzzer's `frames` | It seals encrypted bulk in the new format | the same target |
 | `servers/sealed_write_is_not_checked_against_its_writer` | Its text is the same. But its bit now flips before the bytes are opened, so a tag notices it, and the checksum is not reached | `a_write_that_was_damaged_on_the_way_closes_its_link_and_is_not_stored` reaches the checksum, with and without encryption. No script flips a bit after the opening |
+
+## Repeats in tables and indexes
+
+| test | what changed | what is as strict |
+| --- | --- | --- |
+| `tiny_pieces_are_never_gathered` | pieces of 128 bytes are now gathered | `single_cells_are_gathered_but_not_pieces_that_are_smaller_than_their_index` checks both sides of the new limit |
+| `a_read_fills_every_piece_however_they_overlap` | it bounded a vector that is gone | it bounds the table's places by the same 24 bytes a piece |
+| the tests of blocks and maps in `core/arrays/` | they get a block's rows from `pieces()` | the same assertions |
+| the simulator's drawn jobs | half of their calls give the same bytes by a map | the same checks |

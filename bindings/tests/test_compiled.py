@@ -29,6 +29,16 @@ def heat_after(steps):
     return np.int64(steps).tobytes() + t.tobytes(order="F") + time_and_axes.tobytes()
 
 
+def dye_after(steps):
+    """The same for the model on a mesh."""
+    cell = np.arange(1, 20012)
+    dye = ((cell[:, None] ** 2 + 7 * np.arange(1, 7)) % 101).astype(float)
+    first, second, third = np.array([cell, 3 * cell + 17, 141 * cell]) % len(cell)
+    for _ in range(steps):
+        dye = ((dye[first] + dye[second]) + (dye[third] + 32 * dye)) / 35
+    return dye.tobytes(order="F")
+
+
 class Compiled(ClusterTest):
     def survives_a_kill(self, mpiexec):
         # Two jobs at once must not be taken for one.
@@ -58,6 +68,15 @@ class Compiled(ClusterTest):
         self.survives_a_kill(
             "TMPDIR=$(mktemp -d -p $PWD) mpiexec.openmpi --allow-run-as-root --oversubscribe"
         )
+
+    def test_a_model_on_a_mesh_is_killed_and_restarts_on_other_ranks_bit_for_bit(self):
+        self.succeeds(f"mpif90.mpich {FLAGS} {REPOSITORY}/examples/mesh.f90 {LIBRARY} -o mesh")
+        self.succeeds("mpiexec.mpich -n 5 ./mesh dye 20")
+        killed = self.attempt(f"mpiexec.mpich -n 4 {DOOMED} ./mesh dye 40")
+        self.assertEqual(len(list(self.folder.glob("*.sprung"))), 1, killed)
+        said = self.succeeds("mpiexec.mpich -n 3 ./mesh dye 40")
+        self.assertEqual(said, "restarted from step 20\nsaved step 30\nsaved step 40\n")
+        self.assertTrue(self.exported("dye") == dye_after(40))
 
     def test_xarray_reads_and_plots_what_heat_has_saved(self):
         self.succeeds(f"mpif90.mpich {FLAGS} {HEAT}/heat.f90 {LIBRARY} -o heat")

@@ -3,6 +3,7 @@
 use sheaf::{
     Block, Checkpoint, Element, Job, Map, Metadata, Order, SheafError, Status, View, ViewMut,
 };
+use sheaf_local::NodeRanks;
 
 use crate::rig::*;
 
@@ -210,4 +211,42 @@ fn a_save_by_a_map_needs_nothing_of_a_file_that_has_been_removed_under_its_job()
 fn maps_work_in_c_as_documented() {
     let rig = crate::c_program::rig_with("testing/e2e/maps.c");
     assert_eq!(succeeds(&mut rig.sheaf("run -n 3 --nodes 2 -- ./program")), "");
+}
+
+/// Enough fields for each rank to write its own, and so many that a list for each would show in what is stored.
+#[test]
+fn single_cells_stay_on_their_nodes_and_their_map_is_stored_once() {
+    const FIELDS: i32 = 60;
+    let rig = Rig::folder_keeping(sheaf::Format::Segments, 2);
+    let bytes = FIELDS as u64 * LEVELS * SURFACE as u64 * 4;
+    let fields_of = |rank: u32, ranks: u32| {
+        let shuffled = (0..SURFACE).map(|index| index * 7919 % SURFACE);
+        let ids = Vec::from_iter(shuffled.filter(|id| (id + id / 50) as u32 % ranks == rank));
+        let map = Map::new(&ids, ids.len()).unwrap();
+        let block = |number| field(&format!("f{number:02}")).by_map(&map, 1..3);
+        let cells = |number| cells_of(&ids, |level, id| value(number, level, id));
+        Vec::from_iter((0..FIELDS).map(|number| (block(number), cells(number))))
+    };
+    let restart = |job: &mut Job, rank: usize, ranks: u32| {
+        let expected = fields_of(rank as u32, ranks);
+        let mut found = Vec::from_iter(expected.iter().map(|(_, cells)| vec![0; cells.len()]));
+        let views = expected.iter().zip(&mut found).map(|((block, _), it)| ViewMut::new(block, it));
+        let report = job.load("f", None, &mut Vec::from_iter(views)).unwrap();
+        assert!(expected.iter().map(|(_, cells)| cells).eq(&found));
+        report
+    };
+    play(&NodeRanks::whole(rig.location(), 4, 2), |job, rank| {
+        let fields = fields_of(rank as u32, 4);
+        let views = Vec::from_iter(fields.iter().map(|(block, cells)| View::new(block, cells)));
+        for report in [job.save("f", Checkpoint(1), &views).unwrap(), restart(job, rank, 4)] {
+            let is_lean =
+                report.traffic.exchange == 0 && report.traffic.storage < bytes + bytes / 50;
+            assert!(is_lean || report.revoked > 0, "{report:?}");
+        }
+    });
+    play(&NodeRanks::whole(rig.location(), 3, 1), |job, rank| restart(job, rank, 3));
+    succeeds(&mut rig.sheaf("export f f.bin"));
+    let cells = (0..FIELDS).flat_map(|number| everywhere(|level, id| value(number, level, id)));
+    let exported = std::fs::read(rig.dir().join("f.bin")).unwrap();
+    assert!(exported.into_iter().eq(cells.flat_map(i32::to_ne_bytes)));
 }

@@ -174,7 +174,15 @@ pub fn segments(
         let stripes = parts.iter().take(3).map(stripe).collect();
         let groups = vec![Group { length: 1 << 17, stripe_length: 1 << 16, stripes }];
         let index = Index::Stored(Blob::Groups(groups));
-        Arc::new(Segment { id: object, hull, bytes: hull.len(), shrinkage: 0, index, parts })
+        Arc::new(Segment {
+            id: object,
+            hull,
+            bytes: hull.len(),
+            shrinkage: 0,
+            has_directory: false,
+            index,
+            parts,
+        })
     };
     (0..).zip((cell.start..cell.end).step_by(step as usize)).map(segment).collect()
 }

@@ -1,220 +1,355 @@
-//! Sorted, disjoint ranges in about two to five bytes each: the form in which piece lists are sent
-//! and stored.
+//! Sorted, disjoint ranges: the form in which piece lists are held, sent and stored.
 //!
-//! Each range is two varints: its gap from the previous range's end, and its length. Ranges are
-//! never empty, and never end past [`MAX_FILE_SIZE`]. Both hold for decoded lists too.
+//! A list is some *repeats* of shared [patterns](Pattern), and then ranges that are spelt out, in about two to
+//! five bytes each. Each repeat is a *part*, and so are those ranges together. A byte's *position* is where it
+//! would be if all ranges were laid back to back. Nothing but reading the ranges takes time for each of a
+//! repeat's.
+//!
+//! Ranges are never empty, and never end past [`MAX_FILE_SIZE`](crate::MAX_FILE_SIZE). Both hold for decoded
+//! lists too. Neighbours may touch.
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+mod list;
+mod packed;
+mod pattern;
+mod ranges;
+#[cfg(test)]
+mod repeat_tests;
 
+use self::list::List;
+pub use self::packed::{Packed, PackedRepeat, Packer};
+pub use self::pattern::Pattern;
+use self::pattern::{Laid, Laps, Point};
+pub use self::ranges::Finder;
+use self::ranges::Ranges;
+use crate::ByteRange;
 use crate::codec::Malformed;
-use crate::{ByteRange, MAX_FILE_SIZE};
 
-/// Ranges between two bookmarks.
-const STRIDE: usize = 128;
+/// The most ranges that a new pattern gets. A slice of a list keeps all of each pattern that it meets.
+pub const PATTERN_RANGES: usize = 2048;
 
-/// A list of ranges in file order, which can be read from any offset.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+/// A list of ranges in file order, which can be read from any offset. Two are equal if their ranges are.
+#[derive(Debug, Clone, Default)]
 pub struct Extents {
-    encoded: Vec<u8>,
-    /// Where to resume for every [`STRIDE`]th range. Derived, so not part of the encoding.
-    bookmarks: Vec<Bookmark>,
-    last: Bookmark,
-    count: usize,
+    repeats: Vec<Repeat>,
+    /// The ranges after those.
+    rest: List,
 }
 
-/// The state of a reader between two ranges.
+#[derive(Debug, Clone, PartialEq, Eq)]
+struct Repeat {
+    pattern: Pattern,
+    laps: Laps,
+    /// The totals of the list up to its last byte.
+    through: Totals,
+}
+
+/// What the first parts of a list come to.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-struct Bookmark {
-    position: usize,
+struct Totals {
     end: u64,
     bytes: u64,
+    count: u64,
 }
 
 impl Extents {
     /// Appends a range, which must have bytes and start at or after the last one's end.
     #[inline]
     pub fn push(&mut self, range: ByteRange) {
-        assert!(self.last.end <= range.start && !range.is_empty(), "{range} is out of order");
-        put_varint(&mut self.encoded, range.start - self.last.end);
-        put_varint(&mut self.encoded, range.len());
-        let bytes = self.last.bytes + range.len();
-        self.advance(Bookmark { position: self.encoded.len(), end: range.end, bytes });
+        assert!(self.end() <= range.start && !range.is_empty(), "{range} is out of order");
+        self.rest.push(range);
     }
 
-    #[inline]
-    fn advance(&mut self, next: Bookmark) {
-        self.last = next;
-        self.count += 1;
-        if self.count.is_multiple_of(STRIDE) {
-            self.bookmarks.push(next);
+    /// Appends `count` copies of `lap`, a `period` apart, the first of which counts from `origin`. In `lap` an
+    /// offset stands for `unit` bytes. It must be [shared](Self::share), and the copies must follow each other.
+    pub fn push_laps(&mut self, lap: &Self, origin: u64, unit: u64, period: u64, count: u64) {
+        assert!(lap.rest.last.count == 0, "only shared ranges are repeated");
+        self.share();
+        let scaled = |laps: Laps, origin: u64| Laps {
+            origin: origin + laps.origin * unit,
+            unit: laps.unit * unit,
+            period: laps.period * unit,
+            skip: laps.skip * unit,
+            bytes: laps.bytes * unit,
+        };
+        if let [Repeat { pattern, laps, .. }] = &lap.repeats[..]
+            && *laps == Laid::plain(pattern.list()).laps
+            && count > 1
+        {
+            let laps = Laps { period, bytes: laps.bytes * unit * count, ..scaled(*laps, origin) };
+            return self.push_repeat(pattern.clone(), laps);
+        }
+        for origin in (0..count).map(|index| origin + index * period) {
+            for Repeat { pattern, laps, .. } in &lap.repeats {
+                self.push_repeat(pattern.clone(), scaled(*laps, origin));
+            }
         }
     }
 
+    /// Appends all of `other`, which must start at or after the last range's end.
+    pub fn append(&mut self, other: &Self) {
+        self.push_slice(other, ByteRange::at(0, other.bytes()));
+    }
+
+    fn push_repeat(&mut self, pattern: Pattern, laps: Laps) {
+        self.share();
+        let laid = Laid { list: pattern.list(), laps };
+        let (first, last) = (laid.at_position(0), laid.at_position(laps.bytes - 1));
+        let Totals { end, bytes, count } = self.repeated();
+        assert!(end <= laid.offset(first), "a repeat is out of order");
+        let through = Totals {
+            end: laid.offset(last) + 1,
+            bytes: bytes + laps.bytes,
+            count: count + laid.number(last) + 1 - laid.number(first),
+        };
+        self.repeats.push(Repeat { pattern, laps, through });
+    }
+
+    /// Makes patterns of the ranges that are spelt out, so that slices and clones need not copy them.
+    pub fn share(&mut self) {
+        if self.rest.last.count == 0 {
+            return;
+        }
+        let rest = Self { rest: std::mem::take(&mut self.rest), repeats: Vec::new() };
+        let mut push = |list: List| {
+            let laps = Laid::plain(&list).laps;
+            self.push_repeat(Pattern::new(list), laps);
+        };
+        if rest.count() <= PATTERN_RANGES {
+            return push(rest.rest);
+        }
+        let mut ranges = rest.iter();
+        for _ in 0..rest.count().div_ceil(PATTERN_RANGES) {
+            push(Self::from_iter(ranges.by_ref().take(PATTERN_RANGES)).rest);
+        }
+    }
+
+    #[inline]
+    fn repeated(&self) -> Totals {
+        self.repeats.last().map(|last| last.through).unwrap_or_default()
+    }
+
+    /// The part with this `number`, and the totals of those before it.
+    #[inline]
+    fn part(&self, number: usize) -> (Laid<'_>, Totals) {
+        let before = number.checked_sub(1).map(|last| self.repeats[last].through);
+        let laid = match self.repeats.get(number) {
+            Some(repeat) => Laid { list: repeat.pattern.list(), laps: repeat.laps },
+            None => Laid::plain(&self.rest),
+        };
+        (laid, before.unwrap_or_default())
+    }
+
+    /// The first part that does not end at a place which `is_passed`.
+    fn part_after(&self, is_passed: impl Fn(Totals) -> bool) -> usize {
+        self.repeats.partition_point(|repeat| is_passed(repeat.through))
+    }
+
+    /// The first byte from `offset` on.
+    fn at_offset(&self, offset: u64) -> Option<(usize, Point)> {
+        (offset < self.end()).then(|| {
+            let part = self.part_after(|totals| totals.end <= offset);
+            let (laid, _) = self.part(part);
+            let point = laid.at_offset(offset.max(laid.laps.origin));
+            let may_be_skipped = laid.laps.skip > 0 && laid.position(point) == 0;
+            (part, if may_be_skipped { laid.at_position(0) } else { point })
+        })
+    }
+
+    fn at_position(&self, position: u64) -> Option<(usize, Point)> {
+        (position < self.bytes()).then(|| {
+            let part = self.part_after(|totals| totals.bytes <= position);
+            let (laid, before) = self.part(part);
+            (part, laid.at_position(position - before.bytes))
+        })
+    }
+
+    #[inline]
+    fn end(&self) -> u64 {
+        self.rest.last.end.max(self.repeated().end)
+    }
+
     /// How many ranges there are.
+    #[inline]
     pub fn count(&self) -> usize {
-        self.count
+        (self.repeated().count + self.rest.last.count) as usize
     }
 
     /// How many bytes they cover.
+    #[inline]
     pub fn bytes(&self) -> u64 {
-        self.last.bytes
+        self.repeated().bytes + self.rest.last.bytes
     }
 
-    /// The encoding. Indexes store it as it is, so golden files in `sheaf-format` pin it.
+    /// Whether any of its ranges is not spelt out.
+    pub fn has_repeats(&self) -> bool {
+        !self.repeats.is_empty()
+    }
+
+    /// How many ranges follow its repeats, and how many bytes those have.
+    #[inline]
+    pub fn spelt_out(&self) -> (usize, u64) {
+        (self.rest.last.count as usize, self.rest.last.bytes)
+    }
+
+    /// The encoding of the ranges that follow its repeats. Indexes store it as it is, so golden files in
+    /// `sheaf-format` pin it.
     pub fn encoded(&self) -> &[u8] {
-        &self.encoded
+        &self.rest.encoded
     }
 
-    /// The size of the encoding.
+    /// About the size of its encoding, with that of its patterns.
     pub fn encoded_len(&self) -> usize {
-        self.encoded.len()
+        /// What a repeat usually takes.
+        const REPEAT: usize = 16;
+        let patterns = Packer::default().meet(self).into_iter().map(|it| it.encoded().len());
+        patterns.sum::<usize>() + REPEAT * self.repeats.len() + self.rest.encoded.len()
     }
 
-    /// The memory that it takes.
+    /// The memory that it takes, with its patterns, although others may share those.
     pub fn footprint(&self) -> usize {
-        let bookmarks = self.bookmarks.capacity() * size_of::<Bookmark>();
-        size_of::<Self>() + self.encoded.capacity() + bookmarks
+        Packer::default().footprint(self)
     }
 
     /// From the start of the first range to the end of the last.
     pub fn hull(&self) -> ByteRange {
-        ByteRange::new(self.iter().next().map_or(0, |first| first.start), self.last.end)
+        ByteRange::new(self.offset_of(0).unwrap_or(0), self.end())
     }
 
     /// Every range.
-    pub fn iter(&self) -> impl Iterator<Item = ByteRange> + '_ {
-        Reader { encoded: &self.encoded, at: Bookmark::default() }.map(|(range, _)| range)
+    pub fn iter(&self) -> impl Iterator<Item = ByteRange> + Clone + '_ {
+        self.within(ByteRange::new(0, u64::MAX))
     }
 
     /// The ranges that meet `within`, cut to it.
-    pub fn within(&self, within: ByteRange) -> impl Iterator<Item = ByteRange> + '_ {
+    pub fn within(&self, within: ByteRange) -> impl Iterator<Item = ByteRange> + Clone + '_ {
         self.packed_within(within).map(|(range, _)| range)
     }
 
-    /// As [`Self::within`], each with its position if all ranges were laid back to back.
-    pub fn packed_within(&self, within: ByteRange) -> impl Iterator<Item = (ByteRange, u64)> + '_ {
-        self.resume(|mark| mark.end <= within.start)
-            .take_while(move |(range, _)| range.start < within.end)
-            .filter_map(move |(range, position)| {
-                range.intersect(within).map(|cut| (cut, position + (cut.start - range.start)))
-            })
+    /// As [`Self::within`], each with its position.
+    pub fn packed_within(
+        &self,
+        within: ByteRange,
+    ) -> impl Iterator<Item = (ByteRange, u64)> + Clone + '_ {
+        Ranges::new(self, self.at_offset(within.start), within.end)
+    }
+
+    /// How many of its bytes lie before `offset`.
+    pub fn position_of(&self, offset: u64) -> u64 {
+        let Some((part, point)) = self.at_offset(offset) else { return self.bytes() };
+        let (laid, before) = self.part(part);
+        before.bytes + laid.position(point)
+    }
+
+    /// The offset of the byte at `position`, if it has one.
+    pub fn offset_of(&self, position: u64) -> Option<u64> {
+        self.at_position(position).map(|(part, point)| self.part(part).0.offset(point))
+    }
+
+    /// The positions of its bytes `within` a range.
+    pub fn packed(&self, within: ByteRange) -> ByteRange {
+        let start = self.position_of(within.start);
+        ByteRange::new(start, self.position_of(within.end).max(start))
     }
 
     /// The reverse of laying all ranges back to back: the range from where the first byte of
     /// `packed` came from to where its last did. It must have bytes, and end within
     /// [`Self::bytes`].
     pub fn unpack(&self, packed: ByteRange) -> ByteRange {
-        let offset = |wanted| {
-            let mut ranges = self.resume(|mark| mark.bytes <= wanted);
-            let found = ranges.find(|(range, position)| wanted < position + range.len());
-            let (range, position) = found.expect("the position is within the list");
-            range.start + (wanted - position)
-        };
+        let offset = |position| self.offset_of(position).expect("the position is within the list");
         ByteRange::new(offset(packed.start), offset(packed.end - 1) + 1)
+    }
+
+    /// How many ranges come before the one that has the byte at `position`.
+    pub fn number_at(&self, position: u64) -> usize {
+        let Some((part, point)) = self.at_position(position) else { return self.count() };
+        let (laid, before) = self.part(part);
+        (before.count + laid.number(point) - laid.number(laid.at_position(0))) as usize
+    }
+
+    /// The position at which the first `count` ranges from `position` on end. That must be at least one.
+    pub fn end_of_ranges(&self, position: u64, count: usize) -> u64 {
+        let number = self.number_at(position).saturating_add(count) as u64;
+        if number >= self.count() as u64 {
+            return self.bytes();
+        }
+        let (laid, before) = self.part(self.part_after(|totals| totals.count <= number));
+        let skipped = laid.number(laid.at_position(0));
+        before.bytes + laid.position(laid.at_number(number - before.count + skipped))
+    }
+
+    /// The list of just the bytes at these `positions`. It shares this one's patterns.
+    pub fn slice(&self, positions: ByteRange) -> Self {
+        let mut slice = Self::default();
+        slice.push_slice(self, positions);
+        slice
+    }
+
+    /// As [`Self::slice`], of the bytes `within` a range of the file.
+    pub fn cut_to(&self, within: ByteRange) -> Self {
+        self.slice(self.packed(within))
+    }
+
+    fn push_slice(&mut self, other: &Self, positions: ByteRange) {
+        let first = other.part_after(|totals| totals.bytes <= positions.start);
+        for (part, repeat) in other.repeats.iter().enumerate().skip(first) {
+            let (laid, before) = other.part(part);
+            let own = ByteRange::at(before.bytes, laid.laps.bytes);
+            let Some(wanted) = own.intersect(positions) else { return };
+            let laps = laid.slice(ByteRange::at(wanted.start - own.start, wanted.len()));
+            self.push_repeat(repeat.pattern.clone(), laps);
+        }
+        if let Some(rest) =
+            ByteRange::new(other.repeated().bytes, other.bytes()).intersect(positions)
+        {
+            other.within(other.unpack(rest)).for_each(|range| self.push(range));
+        }
     }
 
     /// A shorter list that is the same `within` a range, positions included, and has as many bytes.
     /// The ranges before that range become one, and so do those after it. It is empty if this list
     /// has nothing there.
     pub fn abridged(&self, within: ByteRange) -> Self {
-        let mut abridged = Self::default();
-        for (range, position) in self.packed_within(within) {
-            if abridged.count == 0 && position > 0 {
-                abridged.push(ByteRange::at(0, position));
-            }
-            abridged.push(range);
+        let (mut abridged, kept) = (Self::default(), self.packed(within));
+        if kept.is_empty() {
+            return abridged;
         }
-        let rest = self.bytes() - abridged.bytes();
-        match (abridged.count, rest) {
-            (0, _) => return Self::default(),
-            (_, 0) => {}
-            _ => abridged.push(ByteRange::at(within.end, rest)),
+        if kept.start > 0 {
+            abridged.push(ByteRange::at(0, kept.start));
         }
-        abridged.encoded.shrink_to_fit();
+        abridged.push_slice(self, kept);
+        if kept.end < self.bytes() {
+            abridged.push(ByteRange::at(within.end, self.bytes() - kept.end));
+        }
+        abridged.shrink_to_fit();
         abridged
     }
 
-    /// Reads on from the last bookmark that `is_passed`.
-    fn resume(&self, is_passed: impl Fn(&Bookmark) -> bool) -> Reader<'_> {
-        let last = self.bookmarks.partition_point(is_passed).checked_sub(1);
-        let at = last.map(|index| self.bookmarks[index]).unwrap_or_default();
-        Reader { encoded: &self.encoded, at }
+    /// Gives back the room that it has kept for growing.
+    pub fn shrink_to_fit(&mut self) {
+        self.repeats.shrink_to_fit();
+        self.rest.shrink_to_fit();
     }
 
-    /// Checks an encoding that came from outside.
+    /// Checks an encoding of ranges that came from outside.
     pub fn decode(encoded: Vec<u8>) -> Result<Self, Malformed> {
-        let mut extents = Self::default();
-        let mut reader = Reader { encoded: &encoded, at: Bookmark::default() };
-        while reader.at.position < encoded.len() {
-            reader.next().ok_or(Malformed("list of extents"))?;
-            extents.advance(reader.at);
-        }
-        Ok(Self { encoded, ..extents })
+        Ok(Self { repeats: Vec::new(), rest: List::decode(encoded)? })
     }
 }
 
-struct Reader<'a> {
-    encoded: &'a [u8],
-    at: Bookmark,
-}
-
-impl Iterator for Reader<'_> {
-    type Item = (ByteRange, u64);
-
-    #[inline]
-    fn next(&mut self) -> Option<Self::Item> {
-        let Bookmark { mut position, end, bytes } = self.at;
-        let start = end.saturating_add(take_varint(self.encoded, &mut position)?);
-        let range = ByteRange::at(start, take_varint(self.encoded, &mut position)?);
-        if range.is_empty() || range.end > MAX_FILE_SIZE {
-            return None;
-        }
-        self.at = Bookmark { position, end: range.end, bytes: bytes + range.len() };
-        Some((range, bytes))
+impl PartialEq for Extents {
+    fn eq(&self, other: &Self) -> bool {
+        let is_made_alike = self.repeats == other.repeats && self.rest == other.rest;
+        is_made_alike || (self.count() == other.count() && self.iter().eq(other.iter()))
     }
 }
 
-#[inline]
-fn put_varint(encoded: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        encoded.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    encoded.push(value as u8);
-}
-
-#[inline]
-fn take_varint(encoded: &[u8], position: &mut usize) -> Option<u64> {
-    let mut value = 0;
-    for shift in (0..63).step_by(7) {
-        let byte = *encoded.get(*position)?;
-        *position += 1;
-        value |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Some(value);
-        }
-    }
-    None
-}
+impl Eq for Extents {}
 
 impl FromIterator<ByteRange> for Extents {
     fn from_iter<I: IntoIterator<Item = ByteRange>>(ranges: I) -> Self {
         let mut extents = Self::default();
         ranges.into_iter().for_each(|range| extents.push(range));
         extents
-    }
-}
-
-impl Serialize for Extents {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.encoded)
-    }
-}
-
-impl<'de> Deserialize<'de> for Extents {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let encoded = bytes::Bytes::deserialize(deserializer)?;
-        Self::decode(encoded.into()).map_err(serde::de::Error::custom)
     }
 }
 

@@ -36,10 +36,11 @@ impl FingerprintKey {
         let point = (u128::from_le_bytes(self.0) >> 2) + 1;
         let mut ends = 1;
         let mut starts = 1;
-        for range in ranges {
-            ends = multiply(ends, point + u128::from(range.end));
-            starts = multiply(starts, point + u128::from(range.start));
-        }
+        ranges.into_iter().for_each(|range| {
+            ends = multiply_roughly(ends, point + u128::from(range.end));
+            starts = multiply_roughly(starts, point + u128::from(range.start));
+        });
+        let (ends, starts) = (reduce(ends), reduce(starts));
         Fingerprint { key: self, product: multiply(ends, invert(starts)).to_le_bytes() }
     }
 }
@@ -81,14 +82,21 @@ fn reduce(value: u128) -> u128 {
 
 /// The product modulo the prime, of two numbers below 2^127.
 fn multiply(a: u128, b: u128) -> u128 {
-    let halves = |value: u128| (value >> 64, u128::from(value as u64));
+    reduce(multiply_roughly(a, b))
+}
+
+/// As [`multiply`], but the result may be the prime itself, in place of zero. That takes no comparison.
+#[inline(always)]
+fn multiply_roughly(a: u128, b: u128) -> u128 {
+    let halves = |value: u128| (u128::from((value >> 64) as u64), u128::from(value as u64));
     let (a_high, a_low) = halves(a);
     let (b_high, b_low) = halves(b);
     let middle = a_high * b_low + a_low * b_high;
     let (low, carry) = (a_low * b_low).overflowing_add(middle << 64);
     let high = a_high * b_high + (middle >> 64) + u128::from(carry);
     // The whole product is `high * 2^128 + low`, and 2^127 counts as one.
-    reduce((high << 1 | low >> 127) + (low & PRIME))
+    let folded = (high << 1 | low >> 127) + (low & PRIME);
+    (folded & PRIME) + (folded >> 127)
 }
 
 /// One over `value`, which by Fermat's little theorem is `value` to the power of the prime less two.

@@ -26,9 +26,11 @@ use crate::{AttemptId, Boot, ByteRange, Cluster, MAX_FILE_SIZE, ObjectId, Server
 
 /// The most bytes that a window has, in any cluster.
 pub(crate) const MAX_WINDOW: u64 = Cluster::MAX_STRIPE * Cluster::MAX_WIDTH as u64;
-/// Several times the longest index, and hundreds of times the largest segment, that are written.
+/// Nearly twice the longest index, and hundreds of times the largest segment, that are written.
 const MAX_INDEX: u64 = 8 << 20;
 const MAX_SEGMENT: u64 = 1 << 40;
+/// The most ranges in an entry that has repeats, which take no room in its index. A window has a quarter of it.
+const MAX_REPEATED: usize = 1 << 18;
 /// A save adds one layer at most, and compacts those that lie where it writes.
 pub const MAX_LAYERS: usize = 1 << 20;
 
@@ -250,6 +252,7 @@ checked! {
     /// It has at most a window's worth of data, and exactly as much as its extents need.
     entry: Entry => (1..=MAX_WINDOW).contains(&entry.extents.bytes())
         && entry.extents.bytes() == entry.data.length()
+        && (!entry.extents.has_repeats() || entry.extents.count() <= MAX_REPEATED)
 }
 
 /// Where a segment's entries, in file order, are encoded.
@@ -283,6 +286,8 @@ pub struct Segment {
     pub bytes: u64,
     /// How many fewer its entries take, by being [encoded](crate::encoded).
     pub shrinkage: u64,
+    /// Whether its index has a directory, which earlier versions cannot read.
+    pub has_directory: bool,
     /// Its entries.
     pub index: Index,
     /// Every part that its data or its index is in.
@@ -341,6 +346,11 @@ impl Manifest {
     /// Whether any of its entries is encoded.
     pub fn has_encoded_entries(&self) -> bool {
         self.named().any(|segment| segment.shrinkage > 0)
+    }
+
+    /// Whether any of its indexes has a directory.
+    pub fn has_directories(&self) -> bool {
+        self.named().any(|segment| segment.has_directory)
     }
 
     /// Every band of every layer.
@@ -495,6 +505,8 @@ pub struct Root {
     pub list: Option<Box<Blob>>,
     /// See [`Manifest::has_encoded_entries`]. An earlier version must know without reading it.
     pub has_encoded_entries: bool,
+    /// The same for [`Manifest::has_directories`].
+    pub has_directories: bool,
     /// The parts that its blobs are in.
     pub parts: Vec<Part>,
     /// Every attempt whose objects the manifest names: what to spare while it cannot be read.

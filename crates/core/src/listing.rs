@@ -4,41 +4,60 @@
 //! does not see later changes, so it can be read without a lock.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use crate::extents::Extents;
-use crate::fingerprint::FingerprintKey;
+use crate::extents::{Extents, Packed, Pattern};
+use crate::fingerprint::{Fingerprint, FingerprintKey};
 use crate::message::job::{ListVersion, Listing};
 use crate::message::share::RankRanges;
-use crate::plan::Census;
+use crate::plan::{Census, Counts};
 use crate::{ByteRange, NodeId, Rank};
 
-/// One rank's ranges, in the batches in which they arrived.
+/// One rank's ranges.
 #[derive(Debug, Clone, Default)]
-pub(crate) struct RankList(Vec<Extents>);
+pub(crate) struct RankList {
+    /// As they arrived, each with the bytes of those before it. None is empty.
+    batches: Vec<(Extents, u64)>,
+    /// All that the batches share, by their numbers.
+    patterns: Vec<Pattern>,
+    /// The first that was asked for. It takes time for each piece, and a run seldom has a second key.
+    fingerprint: OnceLock<Fingerprint>,
+}
 
 impl RankList {
-    /// Appends a batch that has ranges. Returns whether it lies past those before it.
-    fn push(&mut self, batch: Extents) -> bool {
-        let end = self.0.last().map_or(0, |last| last.hull().end);
-        let in_order = end <= batch.hull().start;
-        self.0.extend(in_order.then_some(batch));
-        in_order
+    /// Appends a batch. Returns whether it is sound, and lies past those before it.
+    fn push(&mut self, batch: Packed) -> bool {
+        let Ok(batch) = batch.unpack(&mut self.patterns) else { return false };
+        let end = self.batches.last().map_or(0, |(last, _)| last.hull().end);
+        let has_bytes = batch.bytes() > 0;
+        if has_bytes && batch.hull().start < end {
+            return false;
+        }
+        self.fingerprint.take();
+        let before = self.bytes();
+        self.batches.extend(has_bytes.then_some((batch, before)));
+        true
+    }
+
+    fn bytes(&self) -> u64 {
+        self.batches.last().map_or(0, |(last, before)| before + last.bytes())
+    }
+
+    /// The batches that end after `offset`.
+    fn batches_from(&self, offset: u64) -> &[(Extents, u64)] {
+        &self.batches[self.batches.partition_point(|(batch, _)| batch.hull().end <= offset)..]
     }
 
     fn within(&self, range: ByteRange) -> impl Iterator<Item = ByteRange> + '_ {
-        let first = self.0.partition_point(|batch| batch.hull().end <= range.start);
-        let batches =
-            self.0[first..].iter().take_while(move |batch| batch.hull().start < range.end);
+        let batches = self.batches_from(range.start).iter().map(|(batch, _)| batch);
+        let batches = batches.take_while(move |batch| batch.hull().start < range.end);
         batches.flat_map(move |batch| batch.within(range))
     }
 
     /// How many of its bytes lie before `offset`.
     pub fn bytes_before(&self, offset: u64) -> u64 {
-        let rest = ByteRange::new(offset, u64::MAX);
-        let (passed, later) = self.0.split_at(self.0.partition_point(|it| it.hull().end <= offset));
-        let next = later.first().and_then(|batch| batch.packed_within(rest).next());
-        passed.iter().map(Extents::bytes).sum::<u64>() + next.map_or(0, |(_, position)| position)
+        let next = self.batches_from(offset).first();
+        next.map_or(self.bytes(), |(batch, before)| before + batch.position_of(offset))
     }
 
     pub fn bytes_within(&self, range: ByteRange) -> u64 {
@@ -46,19 +65,21 @@ impl RankList {
     }
 
     /// The offset of the byte that has `position` of its bytes before it.
-    pub fn offset_of(&self, mut position: u64) -> u64 {
-        for batch in &self.0 {
-            if position < batch.bytes() {
-                return batch.unpack(ByteRange::at(position, 1)).start;
-            }
-            position -= batch.bytes();
-        }
-        ByteRange::ALL.end
+    pub fn offset_of(&self, position: u64) -> u64 {
+        let passed =
+            &self.batches[..self.batches.partition_point(|(_, before)| *before <= position)];
+        let offset = passed.last().and_then(|(batch, before)| batch.offset_of(position - before));
+        offset.unwrap_or(ByteRange::ALL.end)
     }
 
-    pub fn mean_piece(&self) -> u64 {
-        let pieces: usize = self.0.iter().map(Extents::count).sum();
-        self.bytes_within(ByteRange::ALL) / pieces.max(1) as u64
+    /// How many ranges it has.
+    pub fn count(&self) -> u64 {
+        self.batches.iter().map(|(batch, _)| batch.count() as u64).sum()
+    }
+
+    fn fingerprint(&self, key: FingerprintKey) -> Fingerprint {
+        let take = || key.fingerprint(self.batches.iter().flat_map(|(batch, _)| batch.iter()));
+        Some(*self.fingerprint.get_or_init(take)).filter(|it| it.key == key).unwrap_or_else(take)
     }
 }
 
@@ -73,13 +94,13 @@ impl NodeLists {
     /// Takes a batch of a rank's list, which may be the `first` of a new one. Returns whether it
     /// lies past those before it, as it must.
     #[must_use]
-    pub fn describe(&mut self, rank: Rank, first: bool, batch: Extents) -> bool {
+    pub fn describe(&mut self, rank: Rank, first: bool, batch: impl Into<Packed>) -> bool {
         self.version.0 += 1;
         let list = self.ranks.entry(rank).or_default();
         if first {
             *list = Arc::default();
         }
-        batch.count() == 0 || Arc::make_mut(list).push(batch)
+        Arc::make_mut(list).push(batch.into())
     }
 
     /// Drops a rank's list, as if it had described an empty one.
@@ -130,13 +151,21 @@ impl NodeLists {
         stripe: u64,
         key: FingerprintKey,
     ) -> Census {
-        Census::of(
-            node,
-            self.ranks.values().map(|list| list.0.iter().flat_map(Extents::iter)),
-            cells,
-            stripe,
-            key,
-        )
+        let mut counts = Counts::new(cells);
+        let batches = self.ranks.values().flat_map(|list| &list.batches);
+        batches.for_each(|(batch, _)| counts.add_extents(batch));
+        let of_ranks = self.ranks.values().map(|list| list.fingerprint(key));
+        counts.into_census(node, stripe, || Fingerprint::of_all(of_ranks))
+    }
+
+    /// Work that a census would otherwise do itself, in parts that can be done side by side: taking the
+    /// fingerprint of each long list that has none yet.
+    pub fn fingerprinting(&self, key: FingerprintKey) -> Vec<impl FnOnce() + Send + use<>> {
+        /// A list with fewer ranges takes less time than handing it to a thread.
+        const LONG: u64 = 1 << 12;
+        let lists =
+            self.ranks.values().filter(|it| it.fingerprint.get().is_none() && it.count() >= LONG);
+        lists.cloned().map(|list| move || _ = list.fingerprint(key)).collect()
     }
 
     /// Every piece from the start of `range` up to where there are about `limit` of them.

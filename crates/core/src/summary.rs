@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::arrays::{Contents, Declaration};
 use crate::codec::checked;
-use crate::plan::{Sketch, cost};
+use crate::plan::Sketch;
 use crate::table::Table;
 use crate::{AttemptId, ByteRange, Checkpoint, FileName, MAX_FILE_SIZE, Rank, SheafError, Status};
 
@@ -179,7 +179,7 @@ impl CallSummary {
     /// What one rank asks for.
     pub fn new(rank: Rank, intent: Intent, table: &Table, stripe: u64) -> Self {
         let (bytes, pieces) = table.totals();
-        let sketch = Sketch::of(table.ranges(), cost(bytes, pieces), stripe / 4, rank.0.into());
+        let sketch = Sketch::of_extents(table.extents(), stripe / 4, rank.0.into());
         Self {
             rank,
             intent,

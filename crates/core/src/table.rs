@@ -1,11 +1,24 @@
 //! One rank's pieces, checked, sorted and merged, with the place of each in the rank's memory.
 //!
+//! A table has two sides. Its [`Extents`] lead from a byte of the file to its *packed* position, which counts the
+//! rank's bytes in file order. Its [`Places`] lead from there to memory. Each side is as short as it can be by
+//! itself: a sorted list is one span of memory, and a box or a map keeps its strides on both.
+//!
 //! Every piece in a table has bytes and ends within the file. In a save no two overlap. In a load
 //! they may: each byte is then fetched once, and copied to its other places in memory.
 
+#[cfg(test)]
+mod block_tests;
+mod blocks;
+mod listed;
+mod places;
+
+pub(crate) use self::listed::Listed;
+use self::places::Places;
+pub use self::places::Spans;
 use crate::extents::Extents;
-use crate::memory::{NoMemory, try_vec};
-use crate::{ByteRange, MAX_FILE_SIZE, Piece};
+use crate::memory::NoMemory;
+use crate::{ByteRange, Piece};
 
 /// No process has more memory than this, so a list that claims more is wrong.
 pub const MAX_BUFFER: u64 = 1 << 48;
@@ -17,13 +30,6 @@ pub struct Placed {
     pub range: ByteRange,
     /// Where they start in memory.
     pub position: u64,
-}
-
-impl Placed {
-    fn cut_to(self, within: ByteRange) -> Option<Self> {
-        let range = self.range.intersect(within)?;
-        Some(Self { range, position: self.position + (range.start - self.range.start) })
-    }
 }
 
 /// What to make of two pieces that share a byte.
@@ -52,24 +58,19 @@ pub enum BadPiece {
     NoMemory(#[from] NoMemory),
 }
 
-/// A rank's pieces in file order. It takes 24 bytes a piece, at all times.
+/// A rank's pieces in file order.
 #[derive(Debug, Default)]
 pub struct Table {
-    /// First the `primaries`, in order, each of which ends past the one before and may start inside
-    /// it. Then the pieces that only repeat bytes of those.
-    placed: Vec<Placed>,
-    primaries: usize,
+    extents: Extents,
+    places: Places,
     has_overlaps: bool,
-    /// The totals of [`Self::ranges`]. They are counted while the table is built, because another
-    /// pass over a table that is larger than the processor's cache would be slow.
-    bytes: u64,
-    range_count: u64,
+    furthest: Option<ByteRange>,
 }
 
 impl Table {
-    /// The memory that a table of `count` pieces takes.
+    /// The most memory that a table of a list of `count` pieces takes.
     pub fn footprint(count: usize) -> usize {
-        count.saturating_mul(size_of::<Placed>())
+        count.saturating_mul(Listed::BYTES_A_PIECE)
     }
 
     /// The table of `pieces` that lie back to back in a buffer.
@@ -86,134 +87,65 @@ impl Table {
 
     /// The table of at most `count` pieces, each with its position in memory.
     pub fn new(
-        pieces: impl Iterator<Item = (Piece, u64)>,
+        pieces: impl Iterator<Item = (Piece, u64)> + Clone,
         count: usize,
         file_size: u64,
         overlaps: Overlaps,
     ) -> Result<Self, BadPiece> {
-        let file_size = file_size.min(MAX_FILE_SIZE);
-        let mut placed = try_vec(count)?;
-        let mut total = 0;
-        for (piece, position) in pieces.filter(|(piece, _)| piece.length > 0) {
-            let range = ByteRange::at(piece.offset, piece.length);
-            if range.end > file_size {
-                return Err(BadPiece::PastTheEnd(piece, file_size));
-            }
-            total += piece.length;
-            if total > MAX_BUFFER {
-                return Err(BadPiece::TooLong(piece));
-            }
-            placed.push(Placed { range, position });
-        }
-        placed.sort_unstable_by_key(|placed| placed.range.start);
-        let mut table = Self { placed, ..Self::default() };
-        table.separate_repeats(overlaps)?;
-        Ok(table)
+        let listed = Listed::new(pieces, count, file_size)?;
+        let has_overlaps = overlaps.judge(listed.overlap)?;
+        let mut places = Places::default();
+        places.push(Some(listed.order), 0, 1, Vec::new());
+        Ok(Self { extents: listed.extents, places, has_overlaps, furthest: listed.furthest })
     }
 
-    /// Moves each piece that is the first to cover some byte to the front, in order.
-    fn separate_repeats(&mut self, overlaps: Overlaps) -> Result<(), BadPiece> {
-        let mut last = ByteRange::default();
-        for index in 0..self.placed.len() {
-            let range = self.placed[index].range;
-            if range.start < last.end {
-                if overlaps == Overlaps::Refuse {
-                    return Err(BadPiece::Overlap(range, last));
-                }
-                self.has_overlaps = true;
-            }
-            if range.end > last.end {
-                self.bytes += range.end - range.start.max(last.end);
-                self.range_count += u64::from(self.primaries == 0 || range.start > last.end);
-                last = range;
-                if self.primaries < index {
-                    self.placed.swap(self.primaries, index);
-                }
-                self.primaries += 1;
-            }
-        }
-        Ok(())
+    /// The bytes that the rank covers.
+    pub fn extents(&self) -> &Extents {
+        &self.extents
     }
 
-    fn primaries(&self) -> &[Placed] {
-        &self.placed[..self.primaries]
+    /// The memory that has the `packed` bytes, in their order.
+    pub fn spans(&self, packed: ByteRange) -> Spans<'_> {
+        self.places.spans(packed)
     }
 
     /// Where each of the rank's bytes in `within` is, once, in file order.
     pub fn within(&self, within: ByteRange) -> impl Iterator<Item = Placed> + '_ {
-        let first = self.primaries().partition_point(|placed| placed.range.end <= within.start);
-        self.primaries()[first..].iter().scan(within, |rest, placed| {
-            placed.cut_to(*rest).inspect(|fresh| rest.start = fresh.range.end)
-        })
+        self.places.beside(&self.extents, within)
     }
 
-    /// The first of the rank's bytes in `within`, with neighbours merged: at most so many `bytes`, in at
-    /// most `count` ranges.
+    /// The first of the rank's bytes in `within`: at most so many `bytes`, in at most `count` ranges.
     pub fn first_extents(&self, within: ByteRange, bytes: u64, count: usize) -> Extents {
-        let mut extents = Extents::default();
-        let mut ranges = self.within(within).map(|placed| placed.range).peekable();
-        while extents.bytes() < bytes
-            && extents.count() < count
-            && let Some(mut run) = ranges.next()
-        {
-            let room = bytes - extents.bytes();
-            while let Some(next) = ranges.next_if(|next| next.start == run.end && run.len() < room)
-            {
-                run.end = next.end;
-            }
-            extents.push(ByteRange::at(run.start, run.len().min(room)));
-        }
-        extents
+        let ByteRange { start, end } = self.extents.packed(within);
+        let end =
+            end.min(start.saturating_add(bytes)).min(self.extents.end_of_ranges(start, count));
+        self.extents.slice(ByteRange::new(start, end))
     }
 
     /// Whether `extents` are the rank's next bytes from `start` on, however each side is cut.
     pub fn continues_with(&self, start: u64, extents: &Extents) -> bool {
-        let mut own = self.within(ByteRange::new(start, MAX_FILE_SIZE)).map(|placed| placed.range);
-        let mut held = ByteRange::default();
-        for mut extent in extents.iter() {
-            while !extent.is_empty() {
-                if held.is_empty() {
-                    held = own.next().unwrap_or_default();
-                }
-                if held.is_empty() || held.start != extent.start {
-                    return false;
-                }
-                extent.start = extent.end.min(held.end);
-                held.start = extent.start;
-            }
-        }
-        true
+        let own =
+            self.extents.slice(ByteRange::at(self.extents.position_of(start), extents.bytes()));
+        own == *extents || joined(own.iter()).eq(joined(extents.iter()))
     }
 
     /// The copies that complete a read: from a position, to a position, and how many bytes.
     pub fn overlap_copies(&self) -> impl Iterator<Item = (u64, u64, u64)> + '_ {
-        let (primaries, whole) = self.placed.split_at(self.primaries);
-        let pairs = if self.has_overlaps { primaries } else { &[] }.windows(2);
-        let heads = pairs.filter_map(|pair| pair[1].cut_to(pair[0].range));
-        heads.chain(whole.iter().copied()).flat_map(|repeat| {
-            self.within(repeat.range).map(move |source| {
-                let to = repeat.position + (source.range.start - repeat.range.start);
-                (source.position, to, source.range.len())
+        self.places.echoes().flat_map(|(packed, position)| {
+            self.spans(packed).scan(position, |to, from| {
+                Some((from.start, std::mem::replace(to, *to + from.len()), from.len()))
             })
         })
     }
 
-    /// The bytes that the rank covers, with neighbours merged.
+    /// The ranges of [`Self::extents`].
     pub fn ranges(&self) -> impl Iterator<Item = ByteRange> + '_ {
-        let touching = self.primaries().chunk_by(|a, b| a.range.end >= b.range.start);
-        touching.map(|run| ByteRange::new(run[0].range.start, run[run.len() - 1].range.end))
+        self.extents.iter()
     }
 
     /// How many bytes [`Self::ranges`] have, and how many of those there are.
     pub fn totals(&self) -> (u64, u64) {
-        (self.bytes, self.range_count)
-    }
-
-    /// [`Self::ranges`] in compact form, `count` at a time.
-    pub fn batches(&self, count: usize) -> impl Iterator<Item = Extents> + '_ {
-        let mut ranges = self.ranges();
-        std::iter::from_fn(move || Some(ranges.by_ref().take(count).collect::<Extents>()))
-            .take_while(|batch| batch.count() > 0)
+        (self.extents.bytes(), self.extents.count() as u64)
     }
 
     /// Whether building it again for this size and these rules would succeed.
@@ -224,8 +156,30 @@ impl Table {
 
     /// The piece that ends last.
     pub fn furthest(&self) -> Option<ByteRange> {
-        self.primaries().last().map(|placed| placed.range)
+        self.furthest
     }
+}
+
+impl Overlaps {
+    /// Whether there is an `overlap`, unless that is an error.
+    fn judge(self, overlap: Option<[ByteRange; 2]>) -> Result<bool, BadPiece> {
+        match (overlap, self) {
+            (Some([piece, other]), Self::Refuse) => Err(BadPiece::Overlap(piece, other)),
+            _ => Ok(overlap.is_some()),
+        }
+    }
+}
+
+/// Sorted `ranges`, with those that touch joined.
+fn joined(ranges: impl Iterator<Item = ByteRange>) -> impl Iterator<Item = ByteRange> {
+    let mut ranges = ranges.peekable();
+    std::iter::from_fn(move || {
+        let mut run = ranges.next()?;
+        while let Some(next) = ranges.next_if(|next| next.start == run.end) {
+            run.end = next.end;
+        }
+        Some(run)
+    })
 }
 
 #[cfg(test)]
@@ -257,7 +211,7 @@ mod tests {
             prop_assert_eq!(memory, expected);
             let lengths: Vec<_> = table.ranges().map(ByteRange::len).collect();
             prop_assert_eq!(table.totals(), (lengths.iter().sum(), lengths.len() as u64));
-            prop_assert!(table.placed.capacity() <= list.len());
+            prop_assert!(table.places.listed_footprint() <= 24 * list.len());
         }
     }
 

@@ -47,6 +47,7 @@ pub fn segment(serial: u32, hull: ByteRange, bytes: u64) -> Arc<Segment> {
         hull,
         bytes,
         shrinkage: 0,
+        has_directory: false,
         index: Index::Inline(Default::default()),
         parts: Vec::new(),
     })

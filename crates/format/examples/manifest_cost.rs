@@ -32,6 +32,7 @@ fn band(number: u64) -> Band {
         hull,
         bytes: SEGMENT_BYTES,
         shrinkage: 0,
+        has_directory: false,
         index,
         parts,
     }))

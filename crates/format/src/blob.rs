@@ -163,23 +163,35 @@ pub struct RootSchema {
     list: Option<Vec<u8>>,
     #[prost(bool, tag = 6)]
     has_encoded_entries: bool,
+    #[prost(bool, tag = 7)]
+    has_directories: bool,
 }
+
+/// The version of a manifest, or of a record with a root, that leads to an index with a directory.
+pub const VERSION_WITH_DIRECTORIES: u8 = 4;
 
 /// The least version of a record that has these `roots`. An earlier reader must refuse the whole record. It
 /// would otherwise drop a list that it does not know, or let a checkpoint expire that it cannot read.
 pub fn version_with<'a>(roots: impl IntoIterator<Item = &'a Root>) -> u8 {
-    let needs_second = |root: &Root| root.list.is_some() || root.has_encoded_entries;
-    if roots.into_iter().any(needs_second) { 2 } else { 1 }
+    let version = |root: &Root| match root.has_directories {
+        true => VERSION_WITH_DIRECTORIES,
+        false if root.list.is_some() || root.has_encoded_entries => 2,
+        false => 1,
+    };
+    roots.into_iter().map(version).max().unwrap_or(1)
 }
 
 impl From<&Root> for RootSchema {
-    fn from(Root { blob, list, has_encoded_entries, parts, attempts, dir: _ }: &Root) -> Self {
+    fn from(
+        Root { blob, list, has_encoded_entries, has_directories, parts, attempts, dir: _ }: &Root,
+    ) -> Self {
         let default = DefaultObject(parts.first().map(|part| part.object));
         Self {
             default_object: default.0.map(Into::into),
             blob: encode_blob(blob, default),
             list: list.as_ref().map(|list| encode_blob(list, default)),
             has_encoded_entries: *has_encoded_entries,
+            has_directories: *has_directories,
             parts: encode_parts(parts, default),
             attempts: encode_list(attempts.iter().copied().map(AttemptSchema::from)),
         }
@@ -197,6 +209,7 @@ impl TryFrom<RootSchema> for Root {
             blob: decode_blob(&root.blob, default)?,
             list: list.map(Box::new),
             has_encoded_entries: root.has_encoded_entries,
+            has_directories: root.has_directories,
             parts: decode_parts(&root.parts, default)?,
             attempts: decode_list(&root.attempts, UNLIMITED, attempt)?.into_iter().collect(),
             dir: String::new(),

@@ -7,7 +7,7 @@ use sheaf_core::draft::DraftOrigin;
 use sheaf_core::folder::{Description, DirIdentity, Place};
 use sheaf_core::records::{File, Numbers};
 
-use crate::blob::version_with;
+use crate::blob::{VERSION_WITH_DIRECTORIES, version_with};
 use crate::catalog::{FileSchema, VERSION_WITH_PINS, decode_series, encode_series};
 use crate::fields::{UNLIMITED, decode_list, encode_list};
 use crate::ids::ObjectSchema;
@@ -80,14 +80,12 @@ struct OriginSchema {
 impl Stored for Description {
     const NAME: &str = "description of a checkpoint";
     const KIND: u8 = b'N';
-    const VERSION: u8 = VERSION_WITH_PINS;
+    const VERSION: u8 = VERSION_WITH_DIRECTORIES;
     type Schema = DescriptionSchema;
 
     fn least_version(&self) -> u8 {
-        if self.checkpoint.pin.is_some() {
-            return VERSION_WITH_PINS;
-        }
-        version_with([&self.checkpoint.root])
+        let for_root = version_with([&self.checkpoint.root]);
+        if self.checkpoint.pin.is_some() { for_root.max(VERSION_WITH_PINS) } else { for_root }
     }
 
     fn to_schema(&self) -> DescriptionSchema {

@@ -1,4 +1,4 @@
-//! A checkpoint's manifest, and the index of a segment.
+//! A checkpoint's manifest.
 
 use std::sync::Arc;
 
@@ -6,19 +6,19 @@ use prost::bytes::Bytes;
 use prost::{Message, Oneof};
 use sheaf_core::band::{Band, Member};
 use sheaf_core::codec::Malformed;
-use sheaf_core::extents::Extents;
 use sheaf_core::fills::{CellHistory, Fill, MAX_FILLS};
 use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
-use sheaf_core::image::{Blob, Entry, Index, MAX_LAYERS, Manifest, Segment};
+use sheaf_core::image::{Index, MAX_LAYERS, Manifest, Segment};
 use sheaf_core::{ByteRange, MAX_FILE_SIZE};
 
-use crate::blob::{DefaultObject, decode_blob, decode_parts, encode_blob, encode_parts};
-use crate::encoded::{BlocksSchema, decode_blocks, encode_blocks};
+use crate::Stored;
+use crate::blob::{
+    DefaultObject, VERSION_WITH_DIRECTORIES, decode_blob, decode_parts, encode_blob, encode_parts,
+};
 use crate::fields::{
     UNLIMITED, checked, decode_list, decode_list_from, encode_list, optional, required,
 };
 use crate::ids::ObjectSchema;
-use crate::{Stored, with_header};
 
 #[derive(Message)]
 pub struct ManifestSchema {
@@ -57,10 +57,13 @@ struct LayerSchema {
 impl Stored for Manifest {
     const NAME: &str = "manifest";
     const KIND: u8 = b'M';
-    const VERSION: u8 = 3;
+    const VERSION: u8 = VERSION_WITH_DIRECTORIES;
     type Schema = ManifestSchema;
 
     fn least_version(&self) -> u8 {
+        if self.has_directories() {
+            return VERSION_WITH_DIRECTORIES;
+        }
         if !self.fills.is_empty() {
             return 3;
         }
@@ -207,6 +210,8 @@ struct SegmentSchema {
     parts: Vec<u8>,
     #[prost(uint64, tag = 7)]
     shrinkage: u64,
+    #[prost(bool, tag = 8)]
+    has_directory: bool,
 }
 
 #[derive(Oneof)]
@@ -220,13 +225,14 @@ enum IndexPlace {
 }
 
 impl From<&Segment> for SegmentSchema {
-    fn from(Segment { id, hull, bytes, shrinkage, index, parts }: &Segment) -> Self {
+    fn from(Segment { id, hull, bytes, shrinkage, has_directory, index, parts }: &Segment) -> Self {
         let default = DefaultObject(Some(*id));
         Self {
             id: Some((*id).into()),
             hull: Some((*hull).into()),
             bytes: *bytes,
             shrinkage: *shrinkage,
+            has_directory: *has_directory,
             index: Some(match index {
                 Index::Inline(encoded) => IndexPlace::Inline(encoded.to_vec()),
                 Index::Stored(blob) => IndexPlace::Stored(encode_blob(blob, default)),
@@ -247,6 +253,7 @@ impl TryFrom<SegmentSchema> for Segment {
             hull: required(segment.hull, "hull")?,
             bytes: segment.bytes,
             shrinkage: segment.shrinkage,
+            has_directory: segment.has_directory,
             index: match required(segment.index, "index")? {
                 IndexPlace::Inline(encoded) => Index::Inline(encoded.into()),
                 IndexPlace::Stored(groups) => Index::Stored(decode_blob(&groups, default)?),
@@ -275,77 +282,5 @@ impl TryFrom<RangeSchema> for ByteRange {
 
     fn try_from(range: RangeSchema) -> Result<Self, Malformed> {
         checked(Self::at(range.start, range.length))
-    }
-}
-
-#[derive(Message)]
-pub struct IndexSchema {
-    #[prost(message, optional, tag = 1)]
-    default_object: Option<ObjectSchema>,
-    /// A list of [`EntrySchema`], in file order.
-    #[prost(bytes = "vec", tag = 2)]
-    entries: Vec<u8>,
-}
-
-#[derive(Message)]
-struct EntrySchema {
-    /// Two varints for each range: its gap from the end of the one before, and its length.
-    /// [`Extents`] has the same bytes in memory. If that changes, convert here.
-    #[prost(bytes = "vec", tag = 1)]
-    extents: Vec<u8>,
-    /// A list of the groups that hold those ranges back to back, or else the blocks.
-    #[prost(bytes = "vec", tag = 2)]
-    data: Vec<u8>,
-    /// Absent if the entry is plain.
-    #[prost(message, optional, tag = 3)]
-    blocks: Option<BlocksSchema>,
-}
-
-impl From<&[Entry]> for IndexSchema {
-    fn from(entries: &[Entry]) -> Self {
-        let first = entries.iter().flat_map(|entry| entry.data.places()).next();
-        let default = DefaultObject(first.map(|(_, object)| object));
-        let entries = entries.iter().map(|Entry { extents, data }| EntrySchema {
-            extents: extents.encoded().to_vec(),
-            data: encode_blob(data.stored(), default),
-            blocks: encode_blocks(data),
-        });
-        Self { default_object: default.0.map(Into::into), entries: encode_list(entries) }
-    }
-}
-
-/// Encodes a segment's index from borrowed entries. `Vec<Entry>` decodes it.
-pub fn encode_index(entries: &[Entry]) -> Vec<u8> {
-    with_header::<Vec<Entry>>(version_of_index(entries), &entries.into())
-}
-
-fn version_of_index(entries: &[Entry]) -> u8 {
-    if entries.iter().any(|entry| matches!(entry.data, Blob::Encoded(_))) { 2 } else { 1 }
-}
-
-impl Stored for Vec<Entry> {
-    const NAME: &str = "index";
-    const KIND: u8 = b'I';
-    const VERSION: u8 = 2;
-    type Schema = IndexSchema;
-
-    fn least_version(&self) -> u8 {
-        version_of_index(self)
-    }
-
-    fn to_schema(&self) -> IndexSchema {
-        self.as_slice().into()
-    }
-
-    /// An index has at least one entry, and its entries are in file order.
-    fn from_schema(index: IndexSchema) -> Result<Self, Malformed> {
-        let default = DefaultObject(index.default_object.map(Into::into));
-        let entries = decode_list(&index.entries, UNLIMITED, |entry: EntrySchema| {
-            let data = decode_blocks(entry.blocks, decode_blob(&entry.data, default)?)?;
-            checked(Entry { extents: Extents::decode(entry.extents)?, data })
-        })?;
-        let precedes = |a: &Entry, b: &Entry| a.extents.hull().end <= b.extents.hull().start;
-        let is_sound = !entries.is_empty() && entries.is_sorted_by(precedes);
-        is_sound.then_some(entries).ok_or(Malformed("order of entries"))
     }
 }

@@ -13,7 +13,7 @@
 //!
 //! | kind | value | module |
 //! | --- | --- | --- |
-//! | `M`, `I` | a manifest, and a segment's index | `image` |
+//! | `M`, `I` | a manifest, and a segment's index | `image`, `index` |
 //! | `V` | a checkpoint's list of arrays and attributes | `arrays` |
 //! | `F`, `O`, `R`, `J`, `D`, `H`, `L` | the catalog's records | `catalog` |
 //! | `Y` | one of those, with a checksum | [`checked`] |
@@ -30,6 +30,7 @@ mod fields;
 pub mod folder;
 mod ids;
 mod image;
+mod index;
 mod metadata;
 mod outcome;
 pub mod server;
@@ -38,7 +39,7 @@ use prost::Message;
 use prost::bytes::Buf;
 use sheaf_core::codec::Malformed;
 
-pub use crate::image::encode_index;
+pub use crate::index::{Directory, ListedEntry, encode_index};
 
 /// The first byte of every stored value.
 const MAGIC: u8 = b'S';

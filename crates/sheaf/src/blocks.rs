@@ -16,7 +16,8 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::memory::{Borrowed, Region};
 use crate::{CallArguments, Member, View};
 
-/// A table of more rows than this would take more memory than is likely to be there.
+/// A table that lists more rows than this would take more memory than is likely to be there. Only the rows of
+/// blocks that interleave in the file are listed.
 const MAX_ROWS: u64 = 1 << 28;
 
 /// More than a call takes for a block with the most axes and the longest name: its copies, its
@@ -80,7 +81,7 @@ impl RankBlocks {
     ) -> Result<Inventory, SheafError> {
         let value_of = |index: usize| {
             let mut hasher = Xxh3::new();
-            for (row, position) in self.blocks[index].rows(0, 0) {
+            for (row, position) in self.blocks[index].rows(0, 0).pieces() {
                 // SAFETY: the row lies within the block's region.
                 hasher.update(unsafe {
                     let start = self.regions[index].pointer().add(position as usize);

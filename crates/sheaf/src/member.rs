@@ -268,7 +268,8 @@ impl Member {
 
     /// Sends one batch at a time, so that this takes little memory however long the list is.
     async fn send_list(&self, table: &Table) -> Result<(), NoMemory> {
-        let mut batches = table.batches((self.context.cluster.stripe as usize / 32).max(4));
+        let mut batches =
+            table.extents().batches((self.context.cluster.stripe as usize / 32).max(4));
         let first = Describe { first: true, extents: batches.next().unwrap_or_default() };
         let rest = batches.map(|extents| Describe { first: false, extents });
         for batch in std::iter::once(first).chain(rest) {

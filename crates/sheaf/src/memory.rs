@@ -109,6 +109,7 @@ impl Borrowed {
     }
 
     /// An ordinary store first fetches the line of memory that it is about to overwrite.
+    #[inline(always)]
     fn write_past_cache(&self, position: u64, from: &[u8]) {
         use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
         const LINE: usize = 64;
@@ -142,17 +143,32 @@ impl Borrowed {
     }
 }
 
+/// As [`std::ptr::copy_nonoverlapping`], whose call takes longer than moving a single cell.
+#[inline(always)]
+unsafe fn copy(from: *const u8, to: *mut u8, length: usize) {
+    // SAFETY: each arm copies `length` bytes, which the caller keeps valid.
+    unsafe {
+        match length {
+            8 => from.copy_to_nonoverlapping(to, 8),
+            4 => from.copy_to_nonoverlapping(to, 4),
+            _ => from.copy_to_nonoverlapping(to, length),
+        }
+    }
+}
+
 impl RankMemory for Borrowed {
+    #[inline]
     fn read(&self, position: u64, into: &mut [u8]) {
         // SAFETY: the creator ensures that the position is valid, and `into` is the library's own
         // memory.
-        unsafe { self.at(position).copy_to_nonoverlapping(into.as_mut_ptr(), into.len()) }
+        unsafe { copy(self.at(position), into.as_mut_ptr(), into.len()) }
     }
 
+    #[inline]
     fn write(&self, position: u64, from: &[u8]) {
         // SAFETY: the creator ensures that the position is valid, and `from` is the library's own
         // memory.
-        unsafe { self.at(position).copy_from_nonoverlapping(from.as_ptr(), from.len()) }
+        unsafe { copy(from.as_ptr(), self.at(position), from.len()) }
     }
 }
 

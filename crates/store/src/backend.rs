@@ -14,7 +14,7 @@ use sheaf_core::extents::Extents;
 use sheaf_core::image::{Blob, Entry, Index, Manifest, Part, Root, Segment};
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
-use sheaf_format::{Stored, encode_index};
+use sheaf_format::{Directory, Stored, encode_index};
 use sheaf_net::{Buffer, ensure_room};
 
 use crate::Untaken;
@@ -150,6 +150,7 @@ pub trait SegmentWriter: Send + Sync {
     /// Stores the index of `entries`, which are in file order and use its own or `older` parts.
     async fn finish(&self, entries: &[Entry], older: &[Part]) -> Result<Arc<Segment>, SheafError> {
         let encoded = Bytes::from(encode_index(entries));
+        let has_directory = Directory::reach(&encoded).is_some();
         let (index, stored) = if encoded.len() as u64 <= self.stripe() / 1024 + 128 {
             (Index::Inline(encoded), Blob::default())
         } else {
@@ -166,6 +167,7 @@ pub trait SegmentWriter: Send + Sync {
                 .unwrap_or_default(),
             bytes: entries.iter().map(|entry| entry.extents.bytes()).sum(),
             shrinkage: entries.iter().map(shrinkage).sum(),
+            has_directory,
             index,
             parts: used_by(entries.iter().map(|entry| &entry.data).chain([&stored]), parts),
         }))
@@ -189,6 +191,7 @@ pub trait SegmentWriter: Send + Sync {
             blob,
             list,
             has_encoded_entries: manifest.has_encoded_entries(),
+            has_directories: manifest.has_directories(),
             attempts: manifest.attempts(),
             ..Root::default()
         };

@@ -10,6 +10,7 @@
 
 mod backend;
 mod encode;
+mod excerpt;
 mod image;
 mod recently_used;
 mod refused_reads;
@@ -21,6 +22,7 @@ pub use backend::{
     LIST_EXPANSION, SegmentReader, SegmentWriter, decode_manifest, encode_list, used_by,
 };
 pub use encode::{Encoder, encoded_footprint, read_encoded};
+pub use excerpt::Excerpt;
 pub use image::{CachedWindow, INDEX_STRIPES, Image, StoredWindow};
 pub use recently_used::RecentlyUsed;
 pub use refused_reads::RefusedReads;

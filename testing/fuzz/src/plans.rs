@@ -34,6 +34,7 @@ fn segment(serial: u32, hull: ByteRange) -> Arc<Segment> {
     let index = Index::Inline(Default::default());
     Arc::new(Segment {
         shrinkage: 0,
+        has_directory: false,
         id: object(serial),
         hull,
         bytes: hull.len().min(4096),

@@ -5,18 +5,20 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use sheaf::{CallArguments, Domains, Member, Settings};
+use sheaf::{CallArguments, Domains, Member, RankMemory, Settings};
 use sheaf_coordinator::Context;
 use sheaf_core::arrays::{Array, Contents, Element, Metadata, Order};
 use sheaf_core::encoded::Compression;
+use sheaf_core::layout::Layout;
 use sheaf_core::summary::Intent;
-use sheaf_core::{Checkpoint, Outcome, Rank, SheafError, Status};
+use sheaf_core::table::Overlaps;
+use sheaf_core::{Checkpoint, MAX_FILE_SIZE, Outcome, Rank, SheafError, Status};
 use sheaf_net::{Host, Watched};
 
 use crate::Promise;
 use crate::check::{Call, Loan, check_durability, check_promptness, note_repairs};
 use crate::fault_log::{Assured, Effect, Ended, Span};
-use crate::pattern::{Defect, File, Plan, Verb, add_overlaps, draw_layout};
+use crate::pattern::{Defect, File, Plan, Verb, add_overlaps, draw_layout, map_of};
 use crate::times::{OUTCOME_AFTER_DEATH, SILENCE};
 use crate::world::{Process, Site, Trigger, World};
 
@@ -279,7 +281,17 @@ impl Job {
         let pieces = plan.file.pieces(&plan.layout[rank]);
         let on_draft = intent_on_draft(plan).or_else(|| intent_with_array(plan));
         let request = self.request(plan, rank, on_draft.as_ref());
-        let outcome = member.call(request, &pieces, loan.clone()).await;
+        let outcome = if plan.is_by_map() && matches!(self.script, Script::Drawn(..)) {
+            let rows = [map_of(&pieces)];
+            let table = Layout::Boxes(&rows).table(MAX_FILE_SIZE, Overlaps::Allow);
+            if table.is_ok_and(|table| table.extents().has_repeats()) {
+                world.count("maps with repeats");
+            }
+            let memory: Arc<dyn RankMemory> = loan.clone();
+            member.call_on(request, Layout::Boxes(&rows), Arc::new(memory)).await
+        } else {
+            member.call(request, &pieces, loan.clone()).await
+        };
         tracing::info!("call {} returns {outcome:?}", call.attempt);
         if rank == 0 && outcome.as_ref().is_ok_and(|report| report.shrinkage > 0) {
             world.count("compressed saves");

@@ -3,8 +3,9 @@
 //! Patterns and images are made in *dense* offsets, so that an image is a plain array. A [`File`]
 //! turns those into real ones by opening a gap, which can be nearly as large as any file may be.
 
+use sheaf_core::arrays::{Block, Element, Map, Order, Rows};
 use sheaf_core::extents::Extents;
-use sheaf_core::{ByteRange, Checkpoint, FileName, Piece, RunId};
+use sheaf_core::{ByteRange, Checkpoint, FileName, MAX_FILE_SIZE, Piece, RunId};
 
 use crate::rng::SharedRng;
 
@@ -110,6 +111,11 @@ impl Plan {
         (is_fresh && self.file.has_arrays).then(|| ARRAY_NAMES[self.salt as usize % 2])
     }
 
+    /// Whether its ranks say what they hold by a [map](map_of).
+    pub fn is_by_map(&self) -> bool {
+        (self.salt >> 32).is_multiple_of(2)
+    }
+
     /// The same plan with [content](Self::content) that does not shrink, so that its time can be compared.
     pub fn incompressible(self) -> Self {
         let salt = if self.salt.is_multiple_of(3) { self.salt ^ 1 } else { self.salt };
@@ -170,6 +176,14 @@ pub fn draw_layout(rng: &SharedRng, ranks: usize, size: u64) -> Layout {
     }
     layout.iter_mut().filter(|_| rng.one_in(2)).for_each(|ranges| rng.shuffle(ranges));
     layout
+}
+
+/// The same bytes as `pieces` at the same positions, as the cells of a map.
+pub fn map_of(pieces: &[Piece]) -> Rows {
+    let offsets = pieces.iter().flat_map(|piece| piece.offset..piece.offset + piece.length);
+    let ids = Vec::from_iter(offsets.map(u64::cast_signed));
+    let map = Map::new(&ids, ids.len()).expect("a simulation's maps are small");
+    Block::whole("bytes", Element::Int8, Order::C, &[MAX_FILE_SIZE]).by_map(&map, 0..1).rows(0, 0)
 }
 
 /// Adds ranges that overlap the others, as a read's may.

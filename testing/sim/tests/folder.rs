@@ -26,7 +26,7 @@ const WORTH_REACHING: &str = "\
     files removed, files gone back, numbers used again, checkpoints removed by hand, \
     purged files, rotted files, purges of .sheaf, purges under saves, deletions of .sheaf, \
     empty directories removed, copies, copies that are not whole, checkpoints copied alone, \
-    listings, verifications, exports, starts from another folder, \
+    listings, verifications, exports, starts from another folder, maps with repeats, \
     removed files, removed drafts, close Ok(()), close Err(Conflict)";
 
 fn holds(scenario: Scenario, listed: &str, unreached: &[Step]) {

@@ -33,7 +33,7 @@ const WORTH_REACHING: &str = "\
     memory mapped, memory not mapped, memory not shared, \
     aggregated in the job, replaced in the job, rebuilt without aggregators, \
     losses repaired before a call, a loss besides earlier rot, \
-    deaths timed, second rounds, removed files, files gone back, repeated layouts, \
+    deaths timed, second rounds, removed files, files gone back, repeated layouts, maps with repeats, \
     trees of two levels";
 
 #[test]

@@ -138,8 +138,9 @@ fn four_thousand_nodes_that_all_interleave_are_gathered() {
 }
 
 #[test]
-fn tiny_pieces_are_never_gathered() {
-    assert!(!gathers(&Job { bytes: MIB, piece: 128, ..LARGE }.first_save(Domains::Gather).tasks));
+fn single_cells_are_gathered_but_not_pieces_that_are_smaller_than_their_index() {
+    let save = |piece| Job { bytes: MIB, piece, ..LARGE }.first_save(Domains::Gather);
+    assert!(gathers(&save(4).tasks) && !gathers(&save(2).tasks));
 }
 
 #[test]

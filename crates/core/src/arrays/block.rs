@@ -4,8 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::map::Runs;
-use super::{Array, Cells, Element, Map, Order};
-use crate::Piece;
+use super::{Array, Cells, Element, Map, Order, Rows, Step};
 use crate::table::MAX_BUFFER;
 
 /// A box of cells of one array, or the cells of a map. In memory it is dense, in the array's order, inside its halo.
@@ -150,9 +149,9 @@ impl Block {
 
     fn rows_with(&self, runs_of: fn(&Map) -> &Arc<Runs>, offset: u64, position: u64) -> Rows {
         let length = self.array.element.size();
-        let mut rows = Rows { offset, position, length, steps: Vec::new(), indices: 0..0 };
+        let mut rows = Rows { offset, position, length, map: None, steps: Vec::new() };
         if self.count.contains(&0) {
-            return rows;
+            return Rows { length: 0, ..rows };
         }
         let (mut in_file, mut in_memory) = (length, length);
         for Axis { cells, start, count, halo, held, map } in self.axes() {
@@ -160,14 +159,16 @@ impl Block {
             rows.position += halo * in_memory;
             let is_contiguous = rows.length == in_file && rows.length == in_memory;
             match map.map(runs_of).cloned() {
-                // A mapped block has no halo, so all that varies faster is one row.
-                Some(runs) => rows.steps.push(Steps::Runs(runs, in_file)),
-                None if is_contiguous && rows.steps.is_empty() => rows.length *= count,
-                None => rows.steps.push(Steps::Even { count, in_file, in_memory }),
+                // A mapped block has no halo, so all that varies faster is one cell of the map.
+                Some(runs) => rows.map = Some(runs),
+                None if is_contiguous && rows.steps.is_empty() && rows.map.is_none() => {
+                    rows.length *= count;
+                }
+                None if count == 1 => {}
+                None => rows.steps.push(Step { count, in_file, in_memory }),
             }
             (in_file, in_memory) = (in_file * cells, in_memory * held);
         }
-        rows.indices.end = rows.steps.iter().map(Steps::count).product();
         rows
     }
 }
@@ -182,67 +183,4 @@ struct Axis<'a> {
     /// All the cells in memory.
     held: u64,
     map: Option<&'a Map>,
-}
-
-/// The longest stretches of a block that are contiguous both in the file and in memory, in file
-/// order, each with its position in memory.
-#[derive(Debug, Clone, Hash)]
-pub struct Rows {
-    offset: u64,
-    position: u64,
-    length: u64,
-    /// One for each axis along which one row does not reach, the fastest first.
-    steps: Vec<Steps>,
-    indices: Range<u64>,
-}
-
-/// Where the rows are along one axis.
-#[derive(Debug, Clone, Hash)]
-enum Steps {
-    /// There are so many bytes from one row to the next.
-    Even { count: u64, in_file: u64, in_memory: u64 },
-    /// Each run of a map is a row, with so many bytes for each of its ids.
-    Runs(Arc<Runs>, u64),
-}
-
-impl Steps {
-    fn count(&self) -> u64 {
-        match self {
-            Self::Even { count, .. } => *count,
-            Self::Runs(runs, _) => runs.list.len() as u64,
-        }
-    }
-}
-
-impl Rows {
-    /// How many are left.
-    pub fn remaining(&self) -> u64 {
-        self.indices.end - self.indices.start
-    }
-}
-
-impl Iterator for Rows {
-    type Item = (Piece, u64);
-
-    fn next(&mut self) -> Option<Self::Item> {
-        let mut rest = self.indices.next()?;
-        let Self { mut offset, mut position, mut length, .. } = *self;
-        for steps in &self.steps {
-            let index = rest % steps.count();
-            rest /= steps.count();
-            match steps {
-                Steps::Even { in_file, in_memory, .. } => {
-                    offset += index * in_file;
-                    position += index * in_memory;
-                }
-                Steps::Runs(runs, bytes) => {
-                    let run = runs.list[index as usize];
-                    offset += run.id * bytes;
-                    position += run.place * bytes;
-                    length = run.cells * bytes;
-                }
-            }
-        }
-        Some((Piece { offset, length }, position))
-    }
 }

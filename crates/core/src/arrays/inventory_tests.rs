@@ -52,7 +52,7 @@ fn times_saved(ranks: &[Vec<Block>]) -> (Vec<u32>, usize) {
         rows(&any.part(&gap.start, &gap.lengths()))
     });
     let mut times = vec![0; layout.file_size() as usize];
-    for (piece, _) in held.chain(filled).flatten() {
+    for (piece, _) in held.chain(filled).flat_map(|rows| Vec::from_iter(rows.pieces())) {
         times[piece.offset as usize..][..piece.length as usize].iter_mut().for_each(|it| *it += 1);
     }
     (times, calls)

@@ -3,41 +3,37 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use bytemuck::{Pod, Zeroable};
-
 use crate::digest::Digest;
-use crate::memory::{NoMemory, try_vec};
+use crate::memory::NoMemory;
+use crate::table::{BadPiece, Listed};
+use crate::{MAX_FILE_SIZE, Piece};
 
-/// Cells whose ids follow each other, and which lie side by side in memory.
-#[repr(C)]
-#[derive(Debug, Clone, Copy, Pod, Zeroable)]
-pub(super) struct Run {
-    /// The id of its first cell.
-    pub id: u64,
-    /// That cell's place in the rank's list of ids.
-    pub place: u64,
-    pub cells: u64,
-}
-
-/// Runs in the order of their ids. They are hashed once, however many arrays and calls use them.
+/// The table of some ids, in which each cell counts as one byte. It is sorted and hashed once, however many
+/// arrays and calls use it.
 #[derive(Debug)]
-pub(super) struct Runs {
-    pub list: Vec<Run>,
+pub(crate) struct Runs {
+    pub listed: Listed,
     digest: Digest,
 }
 
 impl Runs {
     fn of(ids: &[i64]) -> Result<Self, NoMemory> {
-        let stretches = || ids.chunk_by(|id, next| *id >= 0 && id.checked_add(1) == Some(*next));
-        let mut list = try_vec(stretches().filter(|stretch| stretch[0] >= 0).count())?;
-        let mut place = 0;
-        for stretch in stretches() {
-            let cells = stretch.len() as u64;
-            list.extend(u64::try_from(stretch[0]).map(|id| Run { id, place, cells }));
-            place += cells;
-        }
-        list.sort_unstable_by_key(|run| run.id);
-        Ok(Self { digest: Digest::of_bytes(bytemuck::cast_slice(&list)), list })
+        let stretches = ids.chunk_by(|id, next| *id >= 0 && id.checked_add(1) == Some(*next));
+        let placed = stretches.scan(0, |place, stretch| {
+            let length = stretch.len() as u64;
+            Some((stretch[0], length, std::mem::replace(place, *place + length)))
+        });
+        let runs = placed.filter_map(|(id, length, place)| {
+            Some((Piece { offset: id.try_into().ok()?, length }, place))
+        });
+        let mut listed = match Listed::new(runs.clone(), runs.count(), MAX_FILE_SIZE) {
+            Ok(listed) => listed,
+            Err(BadPiece::NoMemory(error)) => return Err(error),
+            // No array has such an id, so `Map::check` refuses the map wherever it is used.
+            Err(_) => Listed::default(),
+        };
+        listed.extents.share();
+        Ok(Self { listed, digest: Digest::of_bytes(bytemuck::cast_slice(ids)) })
     }
 }
 
@@ -73,7 +69,7 @@ pub struct Map {
 impl Map {
     /// The memory that a map of `count` ids may take.
     pub fn footprint(count: usize) -> usize {
-        count.saturating_mul(2 * size_of::<Run>())
+        count.saturating_mul(2 * Listed::BYTES_A_PIECE)
     }
 
     /// The map of `ids`, which count from 0. A negative one marks padding, which is neither saved nor loaded.
@@ -87,7 +83,7 @@ impl Map {
             true => Arc::new(Runs::of(&ids[..owned])?),
             false => loaded.clone(),
         };
-        let end = loaded.list.iter().map(|run| run.id + run.cells).max().unwrap_or(0);
+        let end = ids.iter().max().and_then(|id| u64::try_from(*id).ok()).map_or(0, |id| id + 1);
         Ok(Self { length: ids.len() as u64, owned: owned as u64, end, saved, loaded })
     }
 
@@ -97,7 +93,7 @@ impl Map {
         if owned > length {
             return Err(format!("owns {owned} cells, but has only {length} ids"));
         }
-        if end > cells {
+        if end > cells.min(MAX_FILE_SIZE) {
             let id = end - 1;
             return Err(format!("has cell {id}, counted from 0, but its axes have only {cells}"));
         }

@@ -19,7 +19,7 @@ fn expected(ids: &[i64], owned: usize, [slower, mapped, faster]: [u64; 3]) -> Ve
 
 fn found(rows: Rows, cells: usize) -> Vec<Option<u64>> {
     let mut places = vec![None; cells];
-    for (piece, position) in rows {
+    for (piece, position) in rows.pieces() {
         for cell in 0..piece.length / 2 {
             places[((position - 500) / 2 + cell) as usize] = Some((piece.offset - 90) / 2 + cell);
         }

@@ -18,6 +18,7 @@ mod map;
 #[cfg(test)]
 mod map_tests;
 mod metadata;
+mod rows;
 mod small_float;
 #[cfg(test)]
 mod tests;
@@ -29,7 +30,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use self::arrangement::Arrangement;
-pub use self::block::{Block, Rows};
+pub use self::block::Block;
 use self::cells::Cells;
 pub use self::declaration::Declaration;
 pub use self::element::Element;
@@ -38,6 +39,8 @@ pub use self::gaps::Survey;
 pub use self::inventory::{Inventory, SurveyedBlock};
 pub use self::map::Map;
 pub use self::metadata::{ArrayMetadata, Attributes, Metadata, Value};
+pub use self::rows::Rows;
+pub(crate) use self::rows::Step;
 pub use self::unheld::Unheld;
 use crate::codec::{at_most, checked};
 use crate::{MAX_FILE_SIZE, SheafError};

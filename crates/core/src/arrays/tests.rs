@@ -40,7 +40,8 @@ proptest! {
         let pair = |cell: &Vec<u64>| (100 + at(&shape, &start, cell), 7 + at(&held, &before, cell));
         let mut expected: Vec<_> = cells.iter().map(pair).collect();
         expected.sort();
-        let found = block.rows(100, 7).flat_map(|(Piece { offset, length }, position)| {
+        let rows = block.rows(100, 7);
+        let found = rows.pieces().flat_map(|(Piece { offset, length }, position)| {
             (0..length).step_by(2).map(move |step| (offset + step, position + step))
         });
         prop_assert_eq!(found.collect::<Vec<_>>(), expected);
@@ -51,7 +52,10 @@ proptest! {
 fn a_slab_is_one_piece() {
     let block = Block::whole("a", Element::Int8, Order::C, &[10, 20, 30]);
     let slab = block.part(&[2, 0, 0], &[3, 20, 30]).halo(&[1, 0, 0], &[1, 0, 0]);
-    assert_eq!(slab.rows(0, 0).collect::<Vec<_>>(), [(Piece { offset: 1200, length: 1800 }, 600)]);
+    assert_eq!(
+        slab.rows(0, 0).pieces().collect::<Vec<_>>(),
+        [(Piece { offset: 1200, length: 1800 }, 600)]
+    );
 }
 
 #[test]

@@ -102,7 +102,15 @@ mod tests {
         let attempt = AttemptId { run: RunId(1), call: Call(1) };
         let id = ObjectId { attempt, epoch: Epoch(1), serial };
         let index = Index::Inline(Default::default());
-        Arc::new(Segment { id, hull, bytes: hull.len(), shrinkage: 0, index, parts: Vec::new() })
+        Arc::new(Segment {
+            id,
+            hull,
+            bytes: hull.len(),
+            shrinkage: 0,
+            has_directory: false,
+            index,
+            parts: Vec::new(),
+        })
     }
 
     proptest! {

@@ -30,24 +30,21 @@ impl Layout<'_> {
         }
     }
 
-    /// The most pieces that its table has.
+    /// The most pieces that its table lists one by one, or that would take as much memory as its table.
     pub fn piece_count(self) -> u64 {
         match self {
             Self::Pieces(pieces) => pieces.len() as u64,
-            Self::Boxes(boxes) => boxes.iter().map(Rows::remaining).fold(0, u64::saturating_add),
+            Self::Boxes(boxes) => Table::weight_of_blocks(boxes),
             Self::Series(batch) => batch.count as u64,
         }
     }
 
     /// Its pieces in the order of a file of `file_size` bytes.
     pub fn table(self, file_size: u64, overlaps: Overlaps) -> Result<Table, BadPiece> {
-        let count = self.piece_count() as usize;
         match self {
             Self::Pieces(pieces) => Table::of_buffer(pieces, file_size, overlaps),
-            Self::Boxes(boxes) => {
-                Table::new(boxes.iter().cloned().flatten(), count, file_size, overlaps)
-            }
-            Self::Series(batch) => Table::new(batch.spans(), count, file_size, overlaps),
+            Self::Boxes(boxes) => Table::of_blocks(boxes, file_size, overlaps),
+            Self::Series(batch) => Table::new(batch.spans(), batch.count, file_size, overlaps),
         }
     }
 }

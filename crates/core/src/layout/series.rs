@@ -83,7 +83,7 @@ impl SpanBatch {
     }
 
     /// Every span, in the order in which they were taken.
-    pub fn spans(&self) -> impl Iterator<Item = MemorySpan> {
+    pub fn spans(&self) -> impl Iterator<Item = MemorySpan> + Clone {
         self.series.iter().flat_map(|series| (0..series.count).map(|index| series.get(index)))
     }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{at_most, checked};
 use crate::encoded::Compression;
-use crate::extents::Extents;
+use crate::extents::{Extents, Packed};
 use crate::fingerprint::FingerprintKey;
 use crate::memory::NoMemory;
 use crate::plan::{Census, Domains};
@@ -121,8 +121,8 @@ pub struct Arrive {
 pub struct Describe {
     /// Whether this starts a new list. If a rank sends no list for a call, its last one is used.
     pub first: bool,
-    /// The batch.
-    pub extents: Extents,
+    /// The batch, which may use the patterns of the list's earlier ones.
+    pub extents: Packed,
 }
 
 /// Every rank below the asker has entered a call. The reply is the call's outcome.

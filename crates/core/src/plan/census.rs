@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cost::cost;
 use crate::codec::checked;
+use crate::extents::Extents;
 use crate::fingerprint::{Fingerprint, FingerprintKey};
 use crate::range::scale;
 use crate::strands::StrandTotals;
@@ -19,9 +20,11 @@ use crate::{ByteRange, NodeId};
 const TOP_HOLDERS: usize = 3;
 /// 72 PB: more than any job has in memory, and little enough that sums of it do not overflow.
 const MAX_COST: u128 = 1 << 56;
-/// Pieces that are smaller than a stripe by this factor, on average, are never gathered. Each would
-/// need a line in an index, and a restart on another grid would handle it twice.
-const STRIPE_TO_LEAST_GATHERED: u64 = 4096;
+/// Pieces that are smaller than a stripe by this factor, on average, are never gathered. That is four bytes,
+/// and the index of smaller ones could be larger than they are.
+const STRIPE_TO_LEAST_GATHERED: u64 = 1 << 18;
+/// Finding where a cell ends in a list takes about as long as reading this many of its ranges.
+const RANGES_A_SEEK: usize = 128;
 
 /// A set of nodes, at about a bit each where they are dense and ten bytes where they are not.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,23 +162,76 @@ impl Census {
         stripe: u64,
         key: FingerprintKey,
     ) -> Self {
-        let mut counts = vec![(0u64, 0u64); cells.len()];
-        for ranges in ranks.clone() {
-            let mut first = 0;
-            for range in ranges {
-                if cells.get(first).is_some_and(|cell| cell.end <= range.start) {
-                    first += cells[first..].partition_point(|cell| cell.end <= range.start);
-                }
-                let cuts = cells[first..].iter().map_while(|cell| cell.intersect(range));
-                for (cut, (bytes, pieces)) in cuts.zip(&mut counts[first..]) {
-                    *bytes += cut.len();
-                    *pieces += 1;
-                }
+        let mut counts = Counts::new(cells);
+        ranks.clone().for_each(|ranges| counts.add(ranges));
+        counts.into_census(node, stripe, || Some(key.fingerprint(ranks.flatten())))
+    }
+
+    /// Adds the count of other nodes.
+    pub fn merge(&mut self, other: Self) {
+        for (cell, stats) in other.cells {
+            self.cells.entry(cell).or_default().merge(stats);
+        }
+        self.holdings.extend(other.holdings);
+    }
+}
+
+/// The bytes and the pieces that one node has in each of some sorted cells.
+pub(crate) struct Counts<'a> {
+    cells: &'a [ByteRange],
+    counts: Vec<(u64, u64)>,
+}
+
+impl<'a> Counts<'a> {
+    pub fn new(cells: &'a [ByteRange]) -> Self {
+        Self { cells, counts: vec![(0, 0); cells.len()] }
+    }
+
+    /// Counts sorted `ranges`.
+    fn add(&mut self, ranges: impl Iterator<Item = ByteRange>) {
+        let (cells, mut first) = (self.cells, 0);
+        for range in ranges {
+            if cells.get(first).is_some_and(|cell| cell.end <= range.start) {
+                first += cells[first..].partition_point(|cell| cell.end <= range.start);
+            }
+            let cuts = cells[first..].iter().map_while(|cell| cell.intersect(range));
+            for (cut, (bytes, pieces)) in cuts.zip(&mut self.counts[first..]) {
+                *bytes += cut.len();
+                *pieces += 1;
             }
         }
+    }
+
+    /// Counts `extents`, a cell at a time if they are many.
+    pub fn add_extents(&mut self, extents: &Extents) {
+        let hull = extents.hull();
+        let first = self.cells.partition_point(|cell| cell.end <= hull.start);
+        let later = &self.cells[first..];
+        let met = &later[..later.partition_point(|cell| cell.start < hull.end)];
+        if extents.count() < RANGES_A_SEEK * met.len() {
+            return self.add(extents.iter());
+        }
+        for (cell, (bytes, pieces)) in met.iter().zip(&mut self.counts[first..]) {
+            let packed = extents.packed(*cell);
+            if !packed.is_empty() {
+                *bytes += packed.len();
+                *pieces += (extents.number_at(packed.end - 1) + 1 - extents.number_at(packed.start))
+                    as u64;
+            }
+        }
+    }
+
+    /// The node gets its `fingerprint`, unless its pieces are tiny beside a `stripe`.
+    pub fn into_census(
+        self,
+        node: NodeId,
+        stripe: u64,
+        fingerprint: impl FnOnce() -> Option<Fingerprint>,
+    ) -> Census {
+        let counts = self.counts;
         let (bytes, pieces) = counts.iter().fold((0, 0), |all, one| (all.0 + one.0, all.1 + one.1));
-        let fingerprint = (bytes / pieces.max(1) >= stripe / STRIPE_TO_LEAST_GATHERED)
-            .then(|| key.fingerprint(ranks.flatten()));
+        let can_be_gathered = bytes / pieces.max(1) >= stripe / STRIPE_TO_LEAST_GATHERED;
+        let fingerprint = can_be_gathered.then(fingerprint).flatten();
         let holding = Holding { bytes, fingerprint, strands: StrandTotals::default() };
         let holdings = (bytes > 0).then_some((node, holding));
         let held = (0..).zip(counts).filter(|(_, (bytes, _))| *bytes > 0);
@@ -186,14 +242,6 @@ impl Census {
             top: vec![(node, bytes)],
         };
         let cells = held.map(|(cell, count)| (cell, stats(count))).collect();
-        Self { cells, holdings: holdings.into_iter().collect() }
-    }
-
-    /// Adds the count of other nodes.
-    pub fn merge(&mut self, other: Self) {
-        for (cell, stats) in other.cells {
-            self.cells.entry(cell).or_default().merge(stats);
-        }
-        self.holdings.extend(other.holdings);
+        Census { cells, holdings: holdings.into_iter().collect() }
     }
 }

@@ -27,6 +27,8 @@ const MAX_CELLS: u64 = 1 << 14;
 /// The most nodes that may interleave in a band. A task that compacts a range of it, or reads a little,
 /// is sent a segment of each in one message.
 const MAX_INTERLEAVED: usize = 4096;
+/// An aggregator's search for overlaps is not cut into tasks of fewer pieces than this.
+const LEAST_CHECKED: u64 = 1 << 18;
 /// A restart mirrors the save only if that reads at most one byte in this many in vain.
 const MAX_WASTE: u64 = 4;
 /// Each node's task in a band lists all that updates have done there. A restart mirrors the save
@@ -98,7 +100,8 @@ fn are_readable(bands: &[(ByteRange, CellStats)]) -> bool {
     bands.iter().all(|(_, band)| band.nodes.iter().nth(MAX_INTERLEAVED).is_none())
 }
 
-/// The ranges in which to look for overlaps between nodes, about one for each aggregator. If the save is
+/// The ranges in which to look for overlaps between nodes, one for each aggregator, or several if it has
+/// very many pieces. If the save is
 /// `in_strands`, nobody else looks for those within a node either.
 pub fn checks(
     cluster: &Cluster,
@@ -106,7 +109,8 @@ pub fn checks(
     in_strands: bool,
 ) -> Vec<(ByteRange, CellStats)> {
     let pieces: u64 = cells.iter().map(|(_, stats)| stats.pieces).sum();
-    let share = pieces / cluster.aggregators.len().max(1) as u64;
+    let each = pieces / cluster.aggregators.len().max(1) as u64;
+    let share = each.min(LEAST_CHECKED).max(each / CELLS_PER_NODE);
     let mut checks = join(cells, |check| check.pieces >= share);
     checks.retain(|(_, stats)| in_strands || stats.nodes.iter().nth(1).is_some());
     // No bytes are moved, and every node is asked, so any aggregator is as good as another.

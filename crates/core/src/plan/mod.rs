@@ -22,6 +22,7 @@ mod unreachable;
 pub(crate) use self::schedule::COMPARABLE_SIZES;
 pub use self::schedule::{Grant, Schedule};
 pub use cells::{cut, divide, whole_stripes};
+pub(crate) use census::Counts;
 pub use census::{CellStats, Census, Holding, NodeSet};
 pub use cost::cost;
 pub use domains::{Domains, assign_domains};

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::cost::cost;
 use crate::ByteRange;
 use crate::codec::scramble;
+use crate::extents::Extents;
 
 const MAX_POINTS_OF_A_RANK: u64 = 1 << 10;
 const MAX_POINTS: usize = 1 << 16;
@@ -24,7 +25,37 @@ impl Sketch {
     /// Samples sorted `ranges`, whose costs add up to `total`. There is at most one sample for each
     /// `grain` of cost.
     pub fn of(ranges: impl Iterator<Item = ByteRange>, total: u64, grain: u64, seed: u64) -> Self {
-        let weighed = ranges.map(|range| (range, cost(range.len(), 1)));
+        Self::of_weighed(ranges.map(|range| (range, cost(range.len(), 1))), total, grain, seed)
+    }
+
+    /// As [`Self::of`]. A long list is not read, but weighed in stretches that are shorter than a sample's.
+    pub fn of_extents(extents: &Extents, grain: u64, seed: u64) -> Self {
+        /// Finding where a stretch ends takes about as long as reading this many ranges.
+        const LEAST_IN_STRETCH: usize = 128;
+        let total = cost(extents.bytes(), extents.count() as u64);
+        let samples = (total / grain.max(1)).clamp(1, MAX_POINTS_OF_A_RANK);
+        let (count, bytes) =
+            (extents.count() / (2 * samples) as usize, extents.bytes() / (2 * samples));
+        if count < LEAST_IN_STRETCH {
+            return Self::of(extents.iter(), total, grain, seed);
+        }
+        let mut start = 0;
+        let stretches = std::iter::from_fn(|| {
+            let offset = extents.offset_of(start)?;
+            let end = extents.end_of_ranges(start, count).min(start + bytes);
+            let ranges = extents.number_at(end) - extents.number_at(start);
+            let length = end - std::mem::replace(&mut start, end);
+            Some((ByteRange::at(offset, length), cost(length, ranges as u64)))
+        });
+        Self::of_weighed(stretches, total, grain, seed)
+    }
+
+    fn of_weighed(
+        weighed: impl Iterator<Item = (ByteRange, u64)>,
+        total: u64,
+        grain: u64,
+        seed: u64,
+    ) -> Self {
         Self::sample(weighed, total.div_ceil(MAX_POINTS_OF_A_RANK).max(grain.min(total)), seed)
     }
 

@@ -32,9 +32,6 @@ const LEAST_GROUPS_WHEN_CUT: u64 = 4;
 /// Ranks with little get strands if they would leave the leader so many groups. One core takes longer
 /// to move those than the ranks take to make a file each.
 const GROUPS_FOR_SHORT_STRANDS: u64 = 4;
-/// Pieces that are smaller than a stripe by this factor, on average, are better merged with those of
-/// the node's other ranks. Each takes a line in an index.
-const STRIPE_TO_LEAST_PIECE: u64 = 1024;
 /// The most strands in a save. A reader on another grid opens an index for each.
 const MAX_STRANDS: u64 = 1024;
 /// And the most for each server. With more, the servers are the limit and not the cores. Each strand judges
@@ -46,8 +43,9 @@ const LEAST_WINDOWS: u64 = 8;
 const MAX_WINDOWS: u32 = 4;
 /// A strand is late after this many times as long as the slowest that has ended, and a short grace.
 const LATE: f64 = 4.0;
-/// The longest index that a rank reads.
+/// The longest index that a rank reads has this many bytes, and some more for each of the rank's pieces.
 const MAX_INDEX: u64 = 512 << 10;
+const MAX_INDEX_A_PIECE: u64 = 4;
 /// With fewer groups on its node, a call ends before more threads would have started.
 const GROUPS_TO_SPREAD: u64 = 4;
 
@@ -125,8 +123,7 @@ impl Crew {
             let cuts = (1..count).map(|index| list.offset_of(before + scale(bytes, index, count)));
             let strand =
                 |range| Strand { range, bytes: list.bytes_within(range), segments: Vec::new() };
-            let has_long_pieces = list.mean_piece() >= cluster.stripe / STRIPE_TO_LEAST_PIECE;
-            has_long_pieces.then(|| cut_at(range, cuts).map(strand).collect())
+            Some(cut_at(range, cuts).map(strand).collect())
         })
     }
 
@@ -135,8 +132,10 @@ impl Crew {
     pub fn to_load(&self, cluster: &Cluster, cell: &Cell) -> Strands {
         let stored = whole_segments(cell);
         self.share_out(cluster, cell.range, |list, bytes, count| {
+            let longest = MAX_INDEX + MAX_INDEX_A_PIECE * list.count();
             let is_own = |segment: &&Arc<Segment>| {
-                list.bytes_within(ByteRange::at(segment.hull.start, 1)) == 1
+                segment.index.length() <= longest
+                    && list.bytes_within(ByteRange::at(segment.hull.start, 1)) == 1
                     && list.bytes_within(segment.hull) == segment.bytes
             };
             let bytes_in = |segment: &Arc<Segment>| {
@@ -224,7 +223,6 @@ fn whole_segments(cell: &Cell) -> Vec<Arc<Segment>> {
         let is_whole = |segment: &&Arc<Segment>| {
             let in_cell = segment.hull.intersect(cell.range);
             in_cell.is_some_and(|part| band.ranges_within(part).next() == Some(part))
-                && segment.index.length() <= MAX_INDEX
         };
         segments.extend(band.members().map(|member| &member.segment).filter(is_whole).cloned());
     }

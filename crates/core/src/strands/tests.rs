@@ -1,6 +1,7 @@
 use super::*;
 use crate::NodeId;
 use crate::band::{Band, Member};
+use crate::extents::Extents;
 use crate::image::Manifest;
 use crate::plan::{Holding, NodeSet};
 use crate::testing::{KEY, cluster, segment};
@@ -16,8 +17,12 @@ fn crew(shares: &[u64]) -> Crew {
     let mut crew = Crew::default();
     for (rank, rows) in (0..).zip(shares) {
         let row = |row| ByteRange::at((row * shares.len() as u64 + u64::from(rank)) * MIB, MIB);
-        assert!(crew.lists.describe(Rank(rank), true, (0..rows / 2).map(row).collect()));
-        assert!(crew.lists.describe(Rank(rank), false, (rows / 2..*rows).map(row).collect()));
+        assert!(crew.lists.describe(Rank(rank), true, (0..rows / 2).map(row).collect::<Extents>()));
+        assert!(crew.lists.describe(
+            Rank(rank),
+            false,
+            (rows / 2..*rows).map(row).collect::<Extents>()
+        ));
         crew.offers.insert(Rank(rank), core(rank));
     }
     crew

@@ -19,7 +19,7 @@ use std::sync::Arc;
 pub use parcel::Parcel;
 pub use walk::{Next, Walk};
 
-use crate::extents::Extents;
+use crate::extents::{Extents, Packer};
 use crate::{ByteRange, Cluster, Rank};
 
 /// The bounds of a walk.
@@ -43,27 +43,40 @@ impl Limits {
     }
 }
 
-/// What is left of the size that a segment's index may reach, which is what a reader should have to hold.
-#[derive(Debug, Clone, Copy)]
-pub struct IndexRoom(usize);
+/// What is left of the size that a segment's index may reach, which its writer holds until the segment ends.
+#[derive(Debug)]
+pub struct IndexRoom {
+    entries: usize,
+    /// For their extents, in bytes of memory.
+    lists: usize,
+    patterns: Packer,
+}
 
 impl IndexRoom {
     /// About what an entry takes, without its extents.
     const ENTRY_SIZE: usize = 256;
+    /// Extents may take this many stripes. A reader need not hold them all, since the index has a directory.
+    const LIST_STRIPES: usize = 4;
 
     /// The room in an empty index.
     pub fn of(cluster: &Cluster) -> Self {
-        Self((cluster.stripe as usize / 8).max(3 * Self::ENTRY_SIZE))
+        let stripe = cluster.stripe as usize;
+        let entries = (stripe / 8).div_ceil(Self::ENTRY_SIZE).max(3);
+        let lists = Self::LIST_STRIPES * stripe + entries * size_of::<Extents>();
+        Self { entries, lists, patterns: Packer::default() }
     }
 
     /// Whether the segment must end.
-    pub fn is_used_up(self) -> bool {
-        self.0 == 0
+    pub fn is_used_up(&self) -> bool {
+        self.entries == 0 || self.lists == 0
     }
 
-    /// Counts an entry with these `extents`.
+    /// Counts an entry with these `extents`. A pattern counts once. Ranges that are spelt out count
+    /// twice, since only the writer holds them, and it copies them to encode the index.
     pub fn take(&mut self, extents: &Extents) {
-        self.0 = self.0.saturating_sub(Self::ENTRY_SIZE + extents.encoded_len());
+        self.entries = self.entries.saturating_sub(1);
+        self.lists =
+            self.lists.saturating_sub(self.patterns.footprint(extents) + extents.encoded().len());
     }
 }
 

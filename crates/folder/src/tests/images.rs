@@ -212,6 +212,7 @@ fn indexes_that_do_not_fit_together_are_read_and_listed_a_stretch_at_a_time() {
             hull,
             bytes: TURNS,
             shrinkage: 0,
+            has_directory: false,
             index,
             parts: Vec::new(),
         };

@@ -3,6 +3,7 @@
 mod changes;
 mod claims;
 mod encoded;
+mod excerpts;
 mod images;
 mod making_up;
 mod objects;

@@ -9,7 +9,7 @@ use sheaf_core::{Checkpoint, Epoch};
 
 use super::file::{decode_checkpoints, encode_checkpoints};
 use crate::Stored;
-use crate::blob::version_with;
+use crate::blob::{VERSION_WITH_DIRECTORIES, version_with};
 use crate::fields::{nanoseconds, required};
 use crate::ids::AttemptSchema;
 
@@ -49,7 +49,7 @@ pub struct OpenAttemptSchema {
 impl Stored for OpenAttempt {
     const NAME: &str = "attempt record";
     const KIND: u8 = b'O';
-    const VERSION: u8 = 2;
+    const VERSION: u8 = VERSION_WITH_DIRECTORIES;
     type Schema = OpenAttemptSchema;
 
     fn least_version(&self) -> u8 {

@@ -14,7 +14,7 @@ use sheaf_core::{Checkpoint, RunId};
 use super::provisional::{DraftSaveSchema, MarkSchema, SaveSchema};
 use crate::Stored;
 use crate::arrays::{decode_arrays, encode_arrays};
-use crate::blob::{RootSchema, version_with};
+use crate::blob::{RootSchema, VERSION_WITH_DIRECTORIES, version_with};
 use crate::fields::{checked, decode_list, encode_list, optional, required};
 use crate::ids::AttemptSchema;
 use crate::metadata::{MetadataSchema, encode_metadata};
@@ -247,14 +247,12 @@ fn decode_pin(code: u32) -> Result<Option<Pin>, Malformed> {
 impl Stored for File {
     const NAME: &str = "file record";
     const KIND: u8 = b'F';
-    const VERSION: u8 = VERSION_WITH_PINS;
+    const VERSION: u8 = VERSION_WITH_DIRECTORIES;
     type Schema = FileSchema;
 
     fn least_version(&self) -> u8 {
-        if self.shows_pins() {
-            return VERSION_WITH_PINS;
-        }
-        version_with(self.checkpoints.iter().map(|kept| &kept.root))
+        let for_roots = version_with(self.checkpoints.iter().map(|kept| &kept.root));
+        if self.shows_pins() { for_roots.max(VERSION_WITH_PINS) } else { for_roots }
     }
 
     fn to_schema(&self) -> FileSchema {

@@ -99,6 +99,25 @@ impl Golden {
         }
     }
 
+    /// An earlier reader refuses all that leads to an index with a directory.
+    fn check_directories(&mut self) {
+        assert_eq!(samples::index_with_repeats().encode()[2], 3);
+        self.check("index-repeats", samples::index_with_repeats());
+        let (manifest, mut kept) = (samples::manifest_with_directory(), samples::kept(70));
+        kept.root.has_directories = true;
+        let (mut file, mut description) = (samples::file(), samples::description());
+        let mut attempt = samples::open_attempt(Purpose::Repair);
+        file.checkpoints.push(kept.clone());
+        attempt.holds.push(kept.clone());
+        description.checkpoint = kept;
+        let all = [manifest.encode(), file.encode(), attempt.encode(), description.encode()];
+        assert_eq!(all.map(|stored| stored[2]), [4; 4]);
+        self.check("manifest-directories", manifest);
+        self.check("file-directories", file);
+        self.check("attempt-directories", attempt);
+        self.check("description-directories", description);
+    }
+
     /// Only a pin, or what it has left of the order of the numbers, keeps earlier readers out.
     fn check_provisional_saves(&mut self) {
         let mut file = samples::file();
@@ -376,6 +395,7 @@ fn every_golden_file_is_read_and_written_as_it_always_was() {
     golden.check_attempts();
     golden.check_folder();
     golden.check_lists_and_blocks();
+    golden.check_directories();
     golden.check_pins();
     golden.check_provisional_saves();
     golden.check_server_files();

@@ -7,7 +7,7 @@ use prost::Message;
 use sheaf_core::band::{Band, Member};
 use sheaf_core::encoded::{Codec, Encoded, MAX_BLOCK};
 use sheaf_core::extents::Extents;
-use sheaf_core::image::{Blob, Entry, Group, Index, Manifest, Segment};
+use sheaf_core::image::{Blob, Entry, FileSpan, Group, Index, Manifest, Segment};
 use sheaf_core::records::{File, MAX_RECORD, OpenAttempt, Purpose, Run};
 use sheaf_core::{ByteRange, FileName, Status};
 use sheaf_format::Stored;
@@ -144,6 +144,33 @@ fn memory_is_bounded_by_the_input() {
     }
 }
 
+#[test]
+fn an_index_of_the_shortest_repeats_takes_bounded_memory_and_has_bounded_ranges() {
+    let entry_of = |extents: Extents| {
+        let length = extents.bytes();
+        let (object, checksums) = (samples::object(1), vec![0]);
+        let span = FileSpan { object, offset: Some(0), length, block: 1 << 20, checksums };
+        vec![Entry { extents, data: Blob::File(span) }].encode()
+    };
+    let mut extents = Extents::default();
+    for start in 0..20_000 {
+        extents.push(ByteRange::at(start, 1));
+        extents.share();
+    }
+    let bytes = entry_of(extents);
+    let peak =
+        allocation_counter::measure(|| drop(Vec::<Entry>::decode(&bytes).unwrap())).bytes_max;
+    assert!(peak <= MAX_EXPANSION * bytes.len() as u64, "{peak}");
+
+    let mut lap = Extents::from_iter([ByteRange::at(0, 1)]);
+    lap.share();
+    for (count, is_sound) in [(1 << 18, true), ((1 << 18) + 1, false)] {
+        let mut extents = Extents::default();
+        extents.push_laps(&lap, 0, 1, 2, count);
+        assert_eq!(Vec::<Entry>::decode(&entry_of(extents)).is_ok(), is_sound);
+    }
+}
+
 /// Whatever a changed byte makes of a value, that is stored and read back unchanged.
 fn change_a_byte<T: Stored + PartialEq>(value: T, at: usize, byte: u8) {
     let mut bytes = value.encode();
@@ -160,6 +187,7 @@ proptest! {
         change_a_byte(samples::manifest(), at, byte);
         change_a_byte(samples::index(), at, byte);
         change_a_byte(samples::encoded_index(), at, byte);
+        change_a_byte(samples::index_with_repeats(), at, byte);
         change_a_byte(samples::described_arrays(), at, byte);
         change_a_byte(samples::file(), at, byte);
         change_a_byte(samples::described_file(), at, byte);

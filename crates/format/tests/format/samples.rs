@@ -9,6 +9,7 @@ use sheaf_core::arrays::{Array, Contents, Element, Metadata, Order, Value};
 use sheaf_core::band::{Band, Member};
 use sheaf_core::draft::{DraftBase, DraftMember, DraftRecord, Stage};
 use sheaf_core::encoded::{Codec, Encoded, EncodedBlock};
+use sheaf_core::extents::Extents;
 use sheaf_core::fills::{CellHistory, Fill};
 use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
 use sheaf_core::folder::{Description, FilePolicy, Format};
@@ -31,7 +32,7 @@ pub fn attempt(call: u64) -> AttemptId {
     AttemptId { run: RunId(0xfedc_ba98_7654_3210), call: Call(call) }
 }
 
-fn object(serial: u32) -> ObjectId {
+pub fn object(serial: u32) -> ObjectId {
     ObjectId { attempt: attempt(7), epoch: Epoch(300), serial }
 }
 
@@ -73,6 +74,7 @@ pub fn manifest() -> Manifest {
             hull,
             bytes: 1600,
             shrinkage: 0,
+            has_directory: false,
             index,
             parts: parts(serial),
         })
@@ -357,8 +359,15 @@ pub fn encoded_index() -> Vec<Entry> {
 pub fn encoded_manifest() -> Manifest {
     let index = Index::Inline(encoded_index().encode().into());
     let hull = ByteRange::at(0, 2 << 20);
-    let segment =
-        Segment { id: object(1), hull, bytes: 131_652, shrinkage: 130_452, index, parts: parts(1) };
+    let segment = Segment {
+        id: object(1),
+        hull,
+        bytes: 131_652,
+        shrinkage: 130_452,
+        has_directory: false,
+        index,
+        parts: parts(1),
+    };
     Manifest::unfilled(vec![vec![Band::whole(Arc::new(segment))]])
 }
 
@@ -384,4 +393,32 @@ pub fn filled_manifest() -> Manifest {
 pub fn painted_manifest() -> Manifest {
     let held = vec![ByteRange::new(0, 3), ByteRange::at(1 << 41, 8)];
     Manifest { cells: CellHistory { held, painted: filled_manifest().fills }, ..manifest() }
+}
+
+/// Two entries that share a pattern. The first begins inside a lap, and the second ends in plain ranges.
+pub fn index_with_repeats() -> Vec<Entry> {
+    let mut lap = Extents::from_iter([ByteRange::at(1, 2), ByteRange::at(200, 3)]);
+    lap.share();
+    let mut all = Extents::default();
+    all.push_laps(&lap, 4096, 8, 2000, 30);
+    all.push(ByteRange::at(100_000, 7));
+    all.push_laps(&lap, 1 << 40, 4, 900, 10);
+    all.push(ByteRange::at(1 << 41, 203));
+    vec![
+        Entry { extents: all.slice(ByteRange::at(10, 1000)), data: blob(1, 1000) },
+        Entry { extents: all.slice(ByteRange::at(1010, 600)), data: span(2, Some(8192), 600) },
+    ]
+}
+
+pub fn manifest_with_directory() -> Manifest {
+    let segment = Segment {
+        id: object(1),
+        hull: ByteRange::at(4096, 1 << 42),
+        bytes: 1600,
+        shrinkage: 0,
+        has_directory: true,
+        index: Index::Stored(blob(3, 777)),
+        parts: parts(1),
+    };
+    Manifest::unfilled(vec![vec![Band::whole(Arc::new(segment))]])
 }

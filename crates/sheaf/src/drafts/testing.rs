@@ -48,8 +48,15 @@ impl RecordingReader {
     /// An image of one entry, which is read through this reader.
     pub fn image(self: &Arc<Self>) -> Arc<Image> {
         let (hull, index) = (ByteRange::new(0, SIZE), Index::Inline(Bytes::new()));
-        let segment =
-            Segment { id: object(0), hull, bytes: SIZE, shrinkage: 0, index, parts: Vec::new() };
+        let segment = Segment {
+            id: object(0),
+            hull,
+            bytes: SIZE,
+            shrinkage: 0,
+            has_directory: false,
+            index,
+            parts: Vec::new(),
+        };
         let layers = vec![vec![Band::whole(Arc::new(segment))]];
         Arc::new(Image::new(self.clone(), Manifest::unfilled(layers)))
     }

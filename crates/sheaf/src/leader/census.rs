@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::{BoxFuture, join_all, try_join_all};
 use parking_lot::Mutex;
 use sheaf_coordinator::{JobTree, Proxy};
 use sheaf_core::message::Renew;
@@ -79,13 +79,13 @@ impl Leader {
             total.lock().merge(census);
             Ok(())
         };
+        // Which ranks are waiting may change although their lists do not, so this is never kept.
+        let crew = self.state.read(LeaderState::crew);
+        self.context.host.spread_over(&crew.cores_to_lend(&self.context.cluster));
         let own = self.count_own(node, request.clone());
         try_join_all(below.iter().map(ask)).await?;
         let (own, mut total) = (own.await, total.into_inner());
         total.merge(own.census.clone());
-        // Which ranks are waiting may change although their lists do not, so this is never kept.
-        let crew = self.state.read(LeaderState::crew);
-        self.context.host.spread_over(&crew.cores_to_lend(&self.context.cluster));
         if let Some(holding) = total.holdings.get_mut(&node) {
             holding.strands =
                 StrandTotals::of(&crew.to_save(&self.context.cluster, ByteRange::ALL));
@@ -102,7 +102,10 @@ impl Leader {
     fn count_own(&self, node: NodeId, request: Arc<TakeCensus>) -> JoinHandle<Arc<NodeCensus>> {
         let (lists, known) = self.state.read(|state| (state.lists.clone(), state.censuses.clone()));
         let stripe = self.context.cluster.stripe;
+        let host = self.context.host.clone();
         self.context.host.task(async move {
+            let parts = lists.fingerprinting(request.key).into_iter();
+            join_all(parts.map(|part| host.task(async move { part() }))).await;
             let version = lists.version();
             match known.into_iter().find(|old| old.version == version && old.request == request) {
                 Some(known) => known,

@@ -1,9 +1,10 @@
 //! Pairing a rank's pieces with their places in the library's buffers, a batch at a time.
 
 use sheaf_core::ByteRange;
+use sheaf_core::extents::Finder;
 use sheaf_core::message::job::Stale;
 use sheaf_core::message::share::NotMoved;
-use sheaf_core::table::Table;
+use sheaf_core::table::{Spans, Table};
 
 use crate::memory::Span;
 
@@ -17,6 +18,7 @@ pub trait Place: Default + AsRef<[u8]> {
 }
 
 impl Place for &[u8] {
+    #[inline]
     fn split_to(&mut self, length: usize) -> Self {
         let (first, rest) = self.split_at(length);
         *self = rest;
@@ -25,6 +27,7 @@ impl Place for &[u8] {
 }
 
 impl Place for &mut [u8] {
+    #[inline]
     fn split_to(&mut self, length: usize) -> Self {
         let (first, rest) = std::mem::take(self).split_at_mut(length);
         *self = rest;
@@ -43,16 +46,15 @@ pub fn in_batches<P: Place>(
     let mut places = places.into_iter().filter(|place| !place.as_ref().is_empty());
     let mut place = P::default();
     let mut batch = Vec::new();
-    for placed in ranges.into_iter().flat_map(|range| table.within(range)) {
+    let (mut finder, mut spans) = (Finder::new(table.extents()), table.spans(ByteRange::default()));
+    for range in ranges {
+        spans.select(finder.packed(range));
         // A piece may span several places, and a place several pieces.
-        let mut rest = ByteRange::at(placed.position, placed.range.len());
-        while !rest.is_empty() {
+        while spans.bytes() > 0 {
             if place.as_ref().is_empty() {
                 place = places.next().ok_or(Stale)?;
             }
-            let length = rest.len().min(place.as_ref().len() as u64);
-            batch.push(Span { position: rest.start, bytes: place.split_to(length as usize) });
-            rest.start += length;
+            place = fill(&mut batch, &mut spans, place);
             if batch.len() == MOST_SPANS {
                 copy(&mut batch).map_err(NotMoved::Failed)?;
                 batch.clear();
@@ -63,4 +65,17 @@ pub fn in_batches<P: Place>(
         return Err(Stale.into());
     }
     if batch.is_empty() { Ok(()) } else { copy(&mut batch).map_err(NotMoved::Failed) }
+}
+
+/// Pairs the next `spans` with `place`, until either ends or the `batch` is full. Gives what is left of the place.
+#[inline(never)]
+fn fill<P: Place>(batch: &mut Vec<Span<P>>, spans: &mut Spans<'_>, mut place: P) -> P {
+    // As a local, the vector's length stays in a register.
+    let mut filled = std::mem::take(batch);
+    spans.visit(place.as_ref().len() as u64, |position, length| {
+        filled.push(Span { position, bytes: place.split_to(length as usize) });
+        filled.len() < MOST_SPANS
+    });
+    *batch = filled;
+    place
 }

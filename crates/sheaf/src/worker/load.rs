@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use sheaf_aggregator::{Overlap, Pipeline};
-use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Segment};
 use sheaf_core::message::aggregator::{AggregatorError, Done};
 use sheaf_core::{ByteRange, SheafError, Status};
@@ -49,7 +48,7 @@ impl RunningStrand {
             };
             let mut pipeline = Pipeline::new(&self.host, overlap);
             for entry in entries.into_iter().map(Arc::new) {
-                let extents: Extents = entry.extents.within(self.range).collect();
+                let extents = entry.extents.cut_to(self.range);
                 let hull = extents.hull();
                 let Some((_, first)) = entry.extents.packed_within(hull).next() else { continue };
                 if !segment.hull.contains(hull) || !self.table.continues_with(rest.start, &extents)

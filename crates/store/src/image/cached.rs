@@ -73,8 +73,8 @@ impl CachedWindow {
     /// Fills `window` as [`Image::read`] would.
     pub async fn read(&self, window: &mut [u8]) -> Result<(), SheafError> {
         let Self { reader, wanted, reads, .. } = self;
-        let copies = reads.iter().flat_map(|(part, _)| part.copies(wanted, wanted));
-        let stored: u64 = copies.map(|(length, ..)| length).sum();
+        let measures = reads.iter().filter_map(|(part, _)| part.measure(wanted));
+        let stored: u64 = measures.map(|(_, bytes)| bytes).sum();
         let has_no_hole = self.is_one_layer && stored == wanted.bytes();
         // Segments interleave, so nearly all of the window would otherwise be zeroed first.
         let mut output = Output { ready: if has_no_hole { window.len() } else { 0 }, window };
@@ -82,10 +82,10 @@ impl CachedWindow {
             let chunks = reader.read_entry(&part.entry, *span, None).await?;
             let bytes =
                 <[_; 1]>::try_from(chunks).map_or_else(|all| all.concat().into(), |[one]| one);
-            for (length, from, to) in part.copies(wanted, wanted) {
+            part.for_each_copy(wanted, wanted, |length, from, to| {
                 let from = ByteRange::at(from - span.start, length);
                 output.claim(ByteRange::at(to, length)).copy_from_slice(&bytes[from.indices()]);
-            }
+            });
         }
         output.window[output.ready..].fill(0);
         Ok(())
@@ -95,11 +95,11 @@ impl CachedWindow {
 impl EntryRange {
     /// What must be fetched of it for the `wanted` bytes, cut at each multiple of `step` in its data.
     fn reads(self, wanted: &Extents, step: u64) -> Vec<(Self, ByteRange)> {
-        let Some(whole) = self.span(wanted, wanted) else { return Vec::new() };
+        let Some(whole) = self.span(wanted) else { return Vec::new() };
         let read = |index: u64| {
             let packed = ByteRange::at(index * step, step).intersect(whole)?;
             let part = Self { entry: self.entry.clone(), range: self.entry.extents.unpack(packed) };
-            let span = part.span(wanted, wanted)?;
+            let span = part.span(wanted)?;
             Some((part, span))
         };
         (whole.start / step..whole.end.div_ceil(step)).filter_map(read).collect()

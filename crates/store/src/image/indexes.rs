@@ -1,7 +1,7 @@
 //! The indexes of an image's segments, in bounded memory.
 //!
-//! A band may have a thousand segments, each with an index of most of a megabyte. So an index is
-//! read, cut down to a *stretch* of the file, and read again when its reader has passed that stretch.
+//! A band may have a thousand segments, each with an index of megabytes. So an excerpt of an index is
+//! read, and cut down to a *stretch* of the file. Another is read when its reader has passed that stretch.
 //! An index that fits its share of the memory, as nearly all do, is one stretch.
 //!
 //! Every stretch is charged to one of two budgets for as long as it lives. Only `loading` is waited
@@ -13,12 +13,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
+use sheaf_core::extents::Packer;
 use sheaf_core::image::{Blob, Entry, FileSpan, Manifest, Segment};
 use sheaf_core::{ByteRange, MAX_FILE_SIZE, ObjectId, SheafError};
 use sheaf_net::{Budget, Permit};
 
-use crate::SegmentReader;
 use crate::recently_used::RecentlyUsed;
+use crate::{Excerpt, SegmentReader};
 
 /// While it is decoded, an index is in memory this many times.
 const COPIES_WHILE_LOADING: usize = 3;
@@ -127,14 +128,16 @@ impl Indexes {
 
         let length = segment.index.length() as usize;
         let loading = self.loading.reserve(COPIES_WHILE_LOADING * length).await;
-        let mut range = self.hull;
-        let whole = reader.entries(segment).await.inspect_err(|error| {
+        let excerpt = Excerpt::read(reader, segment, needed, self.share as u64);
+        let excerpt = excerpt.await.inspect_err(|error| {
             *last_error = Some(error.clone());
             turns.failures.fetch_add(1, SeqCst);
         })?;
-        let mut entries = cut(whole.into_iter().map(EntryRange::whole), range);
+        let mut range = self.hull.intersect(excerpt.range).unwrap_or_default();
+        let mut entries = cut(excerpt.entries.into_iter().map(EntryRange::whole), range);
         if footprint_of(&entries) > self.share {
-            range = needed.cover(self.fitting_from(needed.start, &entries));
+            range =
+                needed.cover(self.fitting_in(ByteRange::new(needed.start, range.end), &entries));
             entries = cut(entries, range);
         }
         let Some(room) = self.make_room(footprint_of(&entries)) else {
@@ -145,18 +148,22 @@ impl Indexes {
         Ok(stretch)
     }
 
-    /// The range from `start` on in which `entries` take about one share.
-    fn fitting_from(&self, start: u64, entries: &[EntryRange]) -> ByteRange {
-        let rest = ByteRange::new(start, self.hull.end);
-        let mut bytes = 0;
-        for EntryRange { entry, .. } in entries.iter().skip_while(|it| it.range.end <= start) {
-            let each = entry.extents.footprint().div_ceil(entry.extents.count());
-            bytes += footprint(entry) - entry.extents.footprint();
-            for extent in entry.extents.within(rest) {
-                bytes += each;
-                if bytes >= self.share {
-                    return ByteRange::new(start, extent.end);
-                }
+    /// The first part of `rest` in which `entries` take about one share.
+    fn fitting_in(&self, rest: ByteRange, entries: &[EntryRange]) -> ByteRange {
+        let (mut bytes, mut patterns) = (0, Packer::default());
+        for EntryRange { entry, .. } in entries.iter().skip_while(|it| it.range.end <= rest.start) {
+            let (extents, packed) = (&entry.extents, entry.extents.packed(rest));
+            if packed.is_empty() {
+                continue;
+            }
+            let each = patterns.footprint(extents) as f64 / extents.count() as f64;
+            bytes += footprint_beside_extents(entry);
+            let fitting = (self.share.saturating_sub(bytes) as f64 / each) as usize;
+            let end = extents.end_of_ranges(packed.start, fitting.max(1)).min(packed.end);
+            let ranges = extents.number_at(end - 1) + 1 - extents.number_at(packed.start);
+            bytes += (each * ranges as f64) as usize;
+            if end < packed.end || bytes >= self.share {
+                return ByteRange::new(rest.start, extents.unpack(ByteRange::at(end - 1, 1)).end);
             }
         }
         rest
@@ -197,13 +204,22 @@ pub fn is_flat(data: &Blob) -> bool {
     matches!(data, Blob::File(FileSpan { offset: None, .. }))
 }
 
+/// The memory that `entries` take together, which counts each pattern once.
 fn footprint_of(entries: &[EntryRange]) -> usize {
-    entries.iter().map(|it| footprint(&it.entry)).sum()
+    let mut patterns = Packer::default();
+    let of_one = |it: &EntryRange| {
+        footprint_beside_extents(&it.entry) + patterns.footprint(&it.entry.extents)
+    };
+    entries.iter().map(of_one).sum()
 }
 
 /// The memory that `entry` takes in a stretch.
 pub fn footprint(entry: &Entry) -> usize {
-    size_of::<EntryRange>() + size_of::<Blob>() + entry.data.footprint() + entry.extents.footprint()
+    footprint_beside_extents(entry) + entry.extents.footprint()
+}
+
+fn footprint_beside_extents(entry: &Entry) -> usize {
+    size_of::<EntryRange>() + size_of::<Blob>() + entry.data.footprint()
 }
 
 #[derive(Default)]

@@ -58,9 +58,12 @@ struct Output<'a> {
 
 impl Output<'_> {
     /// The bytes in `range`, for the caller to overwrite.
+    #[inline]
     fn claim(&mut self, range: ByteRange) -> &mut [u8] {
         let range = range.indices();
-        self.window[self.ready.min(range.start)..range.start].fill(0);
+        if self.ready < range.start {
+            self.window[self.ready..range.start].fill(0);
+        }
         self.ready = self.ready.max(range.end);
         &mut self.window[range]
     }
@@ -257,9 +260,9 @@ impl Image {
         self.paint_fills(target, wanted, layout);
         let mut fetching = FuturesOrdered::new();
         let mut apply = |(part, mut chunks): (EntryRange, Chunks)| {
-            for (length, from, to) in part.copies(wanted, layout) {
+            part.for_each_copy(wanted, layout, |length, from, to| {
                 chunks.copy(from, target.claim(ByteRange::at(to, length)));
-            }
+            });
         };
         let layers = self.manifest.layers.iter().rev();
         let mut slices: Slices<'_> = Box::new(layers.flat_map(|it| slices_meeting(it, wanted)));
@@ -269,7 +272,7 @@ impl Image {
             for &slice in batch {
                 let stretch = meanwhile(self.stretch(slice), &mut fetching, &mut apply).await??;
                 for part in stretch.entries_within(slice.range) {
-                    let Some(span) = part.span(wanted, layout) else { continue };
+                    let Some(span) = part.span(wanted) else { continue };
                     let room = memory.reserve(self.room_for(&part, span));
                     let permit = meanwhile(room, &mut fetching, &mut apply).await?;
                     fetching.push_back(self.fetch(part, span, permit));
@@ -367,11 +370,58 @@ impl EntryRange {
             .map(|(range, from, to)| (range.len(), from, to))
     }
 
+    /// Gives `copy` what [`Self::copies`] does, in less time for each.
+    fn for_each_copy(
+        &self,
+        wanted: &Extents,
+        layout: &Extents,
+        mut copy: impl FnMut(u64, u64, u64),
+    ) {
+        if !self.is_finer_than(wanted) {
+            return self
+                .copies(wanted, layout)
+                .for_each(|(length, from, to)| copy(length, from, to));
+        }
+        let placed = overlay(wanted.packed_within(self.range), layout.packed_within(self.range));
+        for (within, _, to) in placed {
+            let stored = self.entry.extents.packed_within(within);
+            stored.for_each(|(range, from)| {
+                copy(range.len(), from, to + (range.start - within.start))
+            });
+        }
+    }
+
+    /// Whether it has so many more extents than are `wanted` that it had better be sought in than read.
+    fn is_finer_than(&self, wanted: &Extents) -> bool {
+        /// Seeking takes about as long as reading this many extents.
+        const EXTENTS_A_SEEK: usize = 64;
+        let count = |extents: &Extents| {
+            let packed = extents.packed(self.range);
+            1 + extents.number_at(packed.end) - extents.number_at(packed.start)
+        };
+        self.entry.extents.count() > EXTENTS_A_SEEK
+            && count(&self.entry.extents) > EXTENTS_A_SEEK * count(wanted)
+    }
+
+    /// What must be fetched of the entry's data, if anything, and how many of those bytes are `wanted`.
+    fn measure(&self, wanted: &Extents) -> Option<(ByteRange, u64)> {
+        let join =
+            |(first, before): (ByteRange, u64), (last, bytes)| (first.cover(last), before + bytes);
+        if self.is_finer_than(wanted) {
+            let spans = wanted.within(self.range).map(|within| self.entry.extents.packed(within));
+            return spans
+                .filter(|span| !span.is_empty())
+                .map(|span| (span, span.len()))
+                .reduce(join);
+        }
+        let shared =
+            overlay(self.entry.extents.packed_within(self.range), wanted.packed_within(self.range));
+        shared.map(|(range, from, _)| (ByteRange::at(from, range.len()), range.len())).reduce(join)
+    }
+
     /// What must be fetched of the entry's data, if anything.
-    fn span(&self, wanted: &Extents, layout: &Extents) -> Option<ByteRange> {
-        let spans =
-            self.copies(wanted, layout).map(|(length, from, _)| ByteRange::at(from, length));
-        spans.reduce(|first, last| ByteRange::new(first.start, last.end))
+    fn span(&self, wanted: &Extents) -> Option<ByteRange> {
+        self.measure(wanted).map(|(span, _)| span)
     }
 }
 
@@ -405,6 +455,7 @@ struct Chunks {
 }
 
 impl Chunks {
+    #[inline]
     fn copy(&mut self, mut from: u64, mut into: &mut [u8]) {
         while !into.is_empty() {
             let chunk = &self.chunks[0];

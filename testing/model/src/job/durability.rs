@@ -54,7 +54,15 @@ pub struct Durability {
 
 fn segment(parts: &[Part], serial: u32) -> Arc<Segment> {
     let (id, index) = (ObjectId { serial, ..parts[0].object }, Index::Inline(Default::default()));
-    Arc::new(Segment { id, hull: CELL.range, bytes: 1, shrinkage: 0, index, parts: parts.to_vec() })
+    Arc::new(Segment {
+        id,
+        hull: CELL.range,
+        bytes: 1,
+        shrinkage: 0,
+        has_directory: false,
+        index,
+        parts: parts.to_vec(),
+    })
 }
 
 fn done(parts: &[Part], serial: u32) -> Done {
