@@ -18,7 +18,7 @@ use sheaf_core::message::post::{Content, Letter, Offer, Pass, Reply, Wanted};
 use sheaf_core::scatter::{Dab, Groups, KEEPERS, Offered, Offers, Pages, Survey};
 use sheaf_core::{AttemptId, NodeId};
 use sheaf_net::{Budget, JoinHandle, Permit, Step};
-use sheaf_store::{SegmentReader, StoredWindow};
+use sheaf_store::{Excerpt, SegmentReader, StoredWindow};
 
 use crate::meter::ByteCounter;
 use crate::nodes::Nodes;
@@ -122,7 +122,7 @@ impl Scattering {
 
     /// The entries of `segment` that may count in `band`.
     async fn entries(&self, band: &Band, segment: &Segment) -> Result<Vec<Entry>, AggregatorError> {
-        let mut entries = self.reader.entries(segment).await?;
+        let mut entries = Excerpt::read(&*self.reader, segment, band.hull(), 0).await?.entries;
         entries.retain(|entry| band.ranges_within(entry.extents.hull()).next().is_some());
         Ok(entries)
     }
