@@ -67,7 +67,7 @@ Let all the machines lose power just before that read. The close is durable, and
 
 The open succeeds and its descriptor is replaced by one that can only be named, so reads fail. Had the open failed, a model that looks for its restart by `fopen` would have started cold.
 Each file that a process with the layer opens for reading costs one `readlink` in `/proc`, and one `access` for each of `SHEAF_STORE` and `SHEAF_PATHS` that is set. Nothing is allocated unless Sheaf keeps something beside that file.
-`openat` and direct system calls are not seen.
+Direct system calls are not seen.
 
 ## Knowing which bytes were written
 

@@ -204,12 +204,7 @@ static int flags_for(const char *path, int flags) {
                         is_pnetcdf(__builtin_return_address(0));                                   \
         if (is_query && open_for_format(with_prefix(path), &descriptor)) return descriptor;        \
         descriptor = NEXT(function)(path, flags | flags_for(path, flags), mode);                   \
-        bool only_reads = !(flags & (O_WRONLY | O_RDWR | O_CREAT | O_TRUNC));                      \
-        if (descriptor < 0 && only_reads && has_stand_in(&path, __builtin_return_address(0)))      \
-            descriptor = NEXT(function)(path, flags & ~O_NOFOLLOW);                                \
-        bool may_read = !(flags & (O_WRONLY | O_TRUNC | O_PATH | O_DIRECTORY));                    \
-        if (descriptor >= 0 && may_read && !guard_plain_read(path, descriptor, __builtin_return_address(0))) \
-            return close(descriptor), errno = EBUSY, -1;                                           \
+        descriptor = follow_plain_open(descriptor, AT_FDCWD, path, flags, __builtin_return_address(0)); \
         return or_nothing(descriptor, path, flags);                                                \
     }
 

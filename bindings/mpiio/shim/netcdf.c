@@ -74,10 +74,10 @@ static FILE *as_in_store(FILE *found, const char *path, bool only_reads) {
         const char *asked = path;                                                                  \
         FILE *found = NEXT(function)(path, mode);                                                  \
         bool only_reads = mode[0] == 'r' && !strchr(mode, '+');                                    \
-        if (!found && only_reads && has_stand_in(&path, __builtin_return_address(0)))              \
-            found = NEXT(function)(path, mode);                                                    \
-        if (found && mode[0] == 'r' && !guard_plain_read(path, fileno(found), __builtin_return_address(0))) \
-            return fclose(found), errno = EBUSY, NULL;                                             \
+        bool is_missing = !found && only_reads && has_stand_in(&path, __builtin_return_address(0)); \
+        if (is_missing) found = NEXT(function)(path, mode);                                        \
+        if (found && !guard_stream(found, asked, mode, is_missing, __builtin_return_address(0)))   \
+            return NULL;                                                                           \
         return as_in_store(found, asked, only_reads);                                              \
     }
 

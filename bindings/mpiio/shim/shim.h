@@ -11,6 +11,7 @@
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <mpi.h>
+#include <stdio.h>
 #include <sys/types.h>
 
 #include "core.h"
@@ -536,9 +537,11 @@ bool has_stand_in(const char **path, const void *caller);
 uint64_t known_job_name(void);
 /* Aborts the job if the program has missed a stored file before MPI_Init. */
 void check_early_looks(void);
-/* Follows an open of `path` without MPI-IO, which may read what the file has. If that may mix two saves, nothing
- * can be read by `descriptor` any more. False if the open must fail for that. */
-bool guard_plain_read(const char *path, int descriptor, const void *caller);
+/* Follows an open without MPI-IO, of `path` from the directory `dir`, which has given `descriptor`. If it has found
+ * nothing to read, a stand-in is opened. If the file may mix two saves, nothing can be read by the result. */
+int follow_plain_open(int descriptor, int dir, const char *path, int flags, const void *caller);
+/* The last of that, for a stream that has been opened as `path`, which `is_missing` if a stand-in was taken. */
+FILE *guard_stream(FILE *stream, const char *path, const char *mode, bool is_missing, const void *caller);
 /* Aborts the job if the program has opened such a file before MPI_Init. */
 void check_early_reads(void);
 /* Whether this thread may open a file through MPI. */

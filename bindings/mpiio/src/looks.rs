@@ -44,12 +44,17 @@ fn matches(routes: &Routes, path: &Path) -> bool {
     path.file_name().is_some_and(|name| routes.is_stored_by_name(&name.to_string_lossy()))
 }
 
-fn stand_in_for(path: &Path) -> Option<PathBuf> {
+/// The name in the store of a `path` that matches `SHEAF_FILES`.
+fn stored_name(path: &Path) -> Option<FileName> {
     if !matches(&ROUTES, path) {
         return None;
     }
     let Ok(Route::Stored(name)) = ROUTES.route(path.as_os_str().as_bytes()) else { return None };
-    sheaf_file::second_look(&FileName::new(str::from_utf8(&name).ok()?).ok()?)
+    FileName::new(str::from_utf8(&name).ok()?).ok()
+}
+
+fn stand_in_for(path: &Path) -> Option<PathBuf> {
+    sheaf_file::second_look(&stored_name(path)?)
 }
 
 /// Why the missing `path` is no sign that the `job` is to start from nothing, if it is a protected one.
@@ -120,8 +125,13 @@ extern "C" fn core_check_early_looks() -> c_int {
 /// Why the `job` must not read the file at `path`, if another job may have left two saves mixed in it.
 fn why_mixed(path: &Path, job: u64) -> Option<String> {
     let given = path.as_os_str().as_bytes();
-    if !matches!(ROUTES.route(given), Ok(Route::Ordinary)) {
-        return sheaf_file::check_flat_file(path, job).err().map(|refusal| refusal.message);
+    if !path.exists() {
+        return sheaf_file::check_stand_in(&stored_name(path)?, job).err().map(|it| it.message);
+    }
+    // A flat file may lie under `SHEAF_PATHS` too.
+    let flat = sheaf_file::check_flat_file(path, job).err().map(|refusal| refusal.message);
+    if flat.is_some() || !matches!(ROUTES.route(given), Ok(Route::Ordinary)) {
+        return flat;
     }
     let refusal = sheaf_paths::check_no_other_copy(&Place::of(given)?, job).err()?;
     Some(format!("cannot read {}: {}", path.display(), refusal.message.unwrap_or_default()))

@@ -60,7 +60,7 @@ pub use self::holdings::Peers;
 pub use self::incomplete::{Incomplete, find_incomplete};
 pub use self::news::Counter;
 pub use self::other_opens::OtherOpens;
-pub use self::second_look::{check_flat_file, second_look};
+pub use self::second_look::{check_flat_file, check_stand_in, second_look};
 pub use self::session::{finish, start};
 pub use self::state::{Closing, FileState, SharedState, lock_together};
 pub use sheaf_core::comm::{Collectives, Comm, Failure};

@@ -62,24 +62,61 @@ fn unless_known(name: &FileName, why: &sheaf::SheafError) -> PathBuf {
     Signpost::stand_in()
 }
 
-/// Fails if `path` leads to a flat file of the store, in which another than this `job` may have left two saves mixed.
+/// Fails if `path` leads to a flat file of the store or of `SHEAF_FROM`, in which another than this `job` may have
+/// left two saves mixed.
 pub fn check_flat_file(path: &Path, job: u64) -> crate::Result<()> {
-    let find = || {
-        let session = session().ok().filter(|it| it.site().cluster.folder.is_some())?;
-        let (path, store) = (path.canonicalize().ok()?, session.site().path.canonicalize().ok()?);
-        let name = FileName::new(path.strip_prefix(store).ok()?.to_str()?).ok()?;
-        (!Signpost::stands_at(&path)).then_some((session, name))
+    let Some(path) = path.canonicalize().ok().filter(|it| has_checkpoints_beside(it)) else {
+        return Ok(());
     };
-    let Some((session, name)) = find() else { return Ok(()) };
-    let newest = match session.wait(session.store().marked_newest(&name)) {
-        Ok(Some(newest)) => newest,
-        Err(why) if why.status == Status::Unavailable => return Err(why),
-        // If its checkpoints are damaged or closed, the file may be all that there is.
-        _ => return Ok(()),
+    let Some(session) = folder_session().filter(|_| !Signpost::stands_at(&path)) else {
+        return Ok(());
     };
-    let own = Some(draft_of(job, &name, false).id);
-    if [newest.awaited_job(), newest.deleter()].contains(&own) {
+    let name_in = |folder: &PathBuf| {
+        FileName::new(path.strip_prefix(folder.canonicalize().ok()?).ok()?.to_str()?).ok()
+    };
+    if let Some(name) = name_in(&session.site().path) {
+        check_own_store(session, &name, job)?;
+    }
+    session.site().from.as_ref().and_then(name_in).map_or(Ok(()), |name| check_from(session, &name))
+}
+
+/// The same for the file `name`, whose newest image [stands in](second_look) for it if it is flat.
+pub fn check_stand_in(name: &FileName, job: u64) -> crate::Result<()> {
+    let Some(session) = folder_session() else { return Ok(()) };
+    let record = unless_unknown(session.wait(session.store().file(name)))?;
+    if image_of(session, &record).is_none() {
         return Ok(());
     }
-    newest.check_settled(&name)
+    check_own_store(session, name, job).and_then(|()| check_from(session, name))
+}
+
+fn has_checkpoints_beside(path: &Path) -> bool {
+    let mut beside = path.as_os_str().to_owned();
+    beside.push(".sheaf");
+    Path::new(&beside).exists()
+}
+
+fn folder_session() -> Option<&'static Session> {
+    session().ok().filter(|it| it.site().cluster.folder.is_some())
+}
+
+/// If a file's checkpoints are damaged or closed, the file may be all that there is.
+fn unless_unknown<T: Default>(found: crate::Result<T>) -> crate::Result<T> {
+    found.or_else(|why| if why.status == Status::Unavailable { Err(why) } else { Ok(T::default()) })
+}
+
+fn check_own_store(session: &Session, name: &FileName, job: u64) -> crate::Result<()> {
+    let newest = unless_unknown(session.wait(session.store().marked_newest(name)))?;
+    let own = Some(draft_of(job, name, false).id);
+    let of_another = newest.filter(|it| ![it.awaited_job(), it.deleter()].contains(&own));
+    of_another.map_or(Ok(()), |newest| newest.check_settled(name))
+}
+
+/// Fails as a load would, if the job reads `name` from `SHEAF_FROM`.
+fn check_from(session: &Session, name: &FileName) -> crate::Result<()> {
+    let newest = unless_unknown(session.wait(session.store().file(name)))?.checkpoints.pop();
+    if newest.is_some_and(|it| it.is_provisional() && within_from(&it.root.dir).is_some()) {
+        session.wait(session.store().checkpoint(name, None))?;
+    }
+    Ok(())
 }

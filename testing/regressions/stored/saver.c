@@ -8,9 +8,11 @@
  *   look         prints "cold" unless the file system has the file, and is otherwise `show`
  *   quit         all ranks finalize, and leave by _exit(0)
  *   read, stream the last rank is `show` without MPI-IO, by a descriptor or by a stream
+ *   plain:N      the same, by another of the C library's ways to open a file
  *   early        as the first step: each rank opens the file without MPI-IO, before MPI_Init
  * SAVER_PART is the size of a part. */
 #include <fcntl.h>
+#include <libgen.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -44,10 +46,29 @@ static void show(void) {
     check(MPI_File_close(&file));
 }
 
-static void show_plainly(int is_stream) {
+int __open_2(const char *, int), __open64_2(const char *, int);
+int __openat_2(int, const char *, int), __openat64_2(int, const char *, int);
+
+static int open_by(int way, const char *name) {
+    if (!way) return open(name, O_RDONLY);
+    const char *last = strrchr(name, '/') ? strrchr(name, '/') + 1 : name;
+    int dir = open(dirname(strdup(name)), O_RDONLY);
+    switch (way) {
+    case 1: return openat(AT_FDCWD, name, O_RDONLY);
+    case 2: return openat(dir, last, O_RDONLY);
+    case 3: return __open_2(name, O_RDONLY);
+    case 4: return __open64_2(name, O_RDONLY);
+    case 5: return __openat_2(dir, last, O_RDONLY);
+    case 6: return __openat64_2(dir, last, O_RDONLY);
+    case 7: return fileno(freopen(name, "r", fopen("/dev/null", "r")));
+    default: return fileno(fopen(name, "a+"));
+    }
+}
+
+static void show_plainly(int is_stream, int way) {
     const char *colon = strchr(path, ':'), *name = colon ? colon + 1 : path;
     FILE *stream = is_stream ? fopen(name, "r") : NULL;
-    int descriptor = is_stream ? (stream ? fileno(stream) : -1) : open(name, O_RDONLY);
+    int descriptor = is_stream ? (stream ? fileno(stream) : -1) : open_by(way, name);
     if (descriptor < 0) return (void)printf("cold");
     ssize_t got;
     while ((got = stream ? (ssize_t)fread(bytes, 1, part, stream) : read(descriptor, bytes, part)) > 0) printf("%d", bytes[0]);
@@ -108,7 +129,8 @@ int main(int count, char **words) {
         memset(bytes, value, part);
         if (!strcmp(word, "show")) show();
         else if (!strcmp(word, "look")) access(path, F_OK) == 0 ? show() : (void)printf(rank ? "" : "cold");
-        else if (!strcmp(word, "read") || !strcmp(word, "stream")) rank == ranks - 1 ? show_plainly(*word == 's') : (void)0;
+        else if (!strcmp(word, "read") || !strcmp(word, "stream")) rank == ranks - 1 ? show_plainly(*word == 's', 0) : (void)0;
+        else if (!strcmp(word, "plain")) rank == ranks - 1 ? show_plainly(0, value) : (void)0;
         else if (!strcmp(word, "early")) continue;
         else if (!strcmp(word, "quit")) _exit(MPI_Finalize());
         else if (!strcmp(word, "crash")) raise(SIGKILL);

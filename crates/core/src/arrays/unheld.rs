@@ -105,9 +105,9 @@ impl Unheld {
         let found = arrays.find(|(array, start)| painted.range.start < start + array.bytes());
         let Some((array, _)) = found else { return Ok(()) };
         Err(Status::Invalid.because(format!(
-            "this save changes or omits the _FillValue of {array}. A flat file has the earlier one in the \
-             cells that no save has held, and cannot tell those from the others. Give the earlier \
-             _FillValue again, or save every cell of the array once"
+            "this save changes or omits the _FillValue of {array}. A flat file, or one that began from \
+             SHEAF_FROM, has the earlier one in the cells that no save has held, and cannot tell those \
+             from the others. Give the earlier _FillValue again, or save every cell of the array once"
         )))
     }
 }
