@@ -126,10 +126,14 @@ impl Args {
         let whole = [ByteRange::new(0, source.kept.size)];
         let (size, ranges) =
             plan.as_ref().map_or((whole[0].end, &whole[..]), |it| (it.size, &it.sources));
+        let is_alone = crew.size() == 1;
         let mut draft = crew.on_first("Exporting", || {
             refuse_stored_name(&self.out, store)?;
             let draft = Replacement::of(&self.out)?;
-            let out = CheckedFile::new(draft.file())?;
+            let out = match is_alone {
+                true => CheckedFile::new(draft.file())?,
+                false => open_draft(draft.draft_path())?,
+            };
             let too_large = || format!("its file system cannot have a file of {}", Size(size));
             out.set_length(size).with_context(too_large)?;
             plan.iter().try_for_each(|plan| out.write_at(0, &plan.header))?;
@@ -167,9 +171,15 @@ impl Args {
     }
 }
 
-/// Opens the draft that the first rank has made.
+/// Opens the draft that the first rank has made, for one of several writers.
+///
+/// Their shares may meet within a page. If the descriptor could read, NFS's client would fetch that page and
+/// write all of it back, over the neighbour's bytes.
 fn open_draft(path: &Path) -> Result<CheckedFile> {
-    let opened = File::options().read(true).write(true).custom_flags(libc::O_NOFOLLOW).open(path);
+    let open =
+        |reads| File::options().read(reads).write(true).custom_flags(libc::O_NOFOLLOW).open(path);
+    let opened = open(false)
+        .and_then(|file| if CheckedFile::reads_back(&file)? { open(true) } else { Ok(file) });
     let unseen = || {
         format!("cannot open {}, which must be in a folder that all ranks share", path.display())
     };
