@@ -7,8 +7,13 @@ pub struct Slab {
     pub count: Vec<usize>,
 }
 
-/// The fewest slabs that have the `cells` of an array of this `shape`, in order.
-pub fn slabs(shape: &[usize], mut cells: std::ops::Range<usize>) -> impl Iterator<Item = Slab> {
+/// The fewest slabs that have the `cells` of an array of this `shape`, in order. Each has one cell along
+/// every axis before the `widest`.
+pub fn slabs(
+    shape: &[usize],
+    widest: usize,
+    mut cells: std::ops::Range<usize>,
+) -> impl Iterator<Item = Slab> {
     std::iter::from_fn(move || {
         if cells.is_empty() {
             return None;
@@ -20,7 +25,7 @@ pub fn slabs(shape: &[usize], mut cells: std::ops::Range<usize>) -> impl Iterato
             if may_grow {
                 slab.count[axis] = (length - slab.start[axis]).min(cells.len() / step);
                 taken = slab.count[axis] * step;
-                may_grow = slab.count[axis] == length;
+                may_grow = slab.count[axis] == length && axis > widest;
             }
             step *= length;
         }
@@ -40,8 +45,12 @@ fn slabs_have_every_cell_of_any_run_once_and_in_order() {
         })
     };
     for (first, end) in (0..=60).flat_map(|end| (0..=end).map(move |first| (first, end))) {
-        assert!(slabs(&shape, first..end).flat_map(cells_of).eq(first..end));
-        assert!(slabs(&shape, first..end).count() <= 5);
+        for widest in 0..shape.len() {
+            assert!(slabs(&shape, widest, first..end).flat_map(cells_of).eq(first..end));
+            let is_thin = |slab: Slab| slab.count[..widest].iter().all(|count| *count == 1);
+            assert!(slabs(&shape, widest, first..end).all(is_thin));
+        }
+        assert!(slabs(&shape, 0, first..end).count() <= 5);
     }
-    assert_eq!(Vec::from_iter(slabs(&[], 0..1)), [Slab { start: vec![], count: vec![] }]);
+    assert_eq!(Vec::from_iter(slabs(&[], 0, 0..1)), [Slab { start: vec![], count: vec![] }]);
 }

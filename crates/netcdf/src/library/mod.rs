@@ -55,6 +55,9 @@ struct Stored {
     id: c_int,
     cell: usize,
     shape: Vec<usize>,
+    /// Its fastest unlimited axis, or 0. It may be shorter there than the dimension is. The library then misplaces
+    /// cells and fill values, without an error, unless a slab has one cell along each slower axis.
+    widest: usize,
     /// The bytes and the number of the chunks that a read in order comes back to.
     cache: (usize, usize),
 }
@@ -77,11 +80,11 @@ impl LibraryFile {
 
     /// Fills `into` with whole cells of a `variable`, from its byte at `offset` on.
     pub fn read(&self, variable: usize, offset: u64, mut into: &mut [u8]) -> Result<()> {
-        let Stored { id, cell, shape, .. } = &self.variables[variable];
+        let Stored { id, cell, shape, widest, .. } = &self.variables[variable];
         let first = offset as usize / cell;
         with_library(|calls| {
             self.give_cache(calls, variable)?;
-            for slab in slabs(shape, first..first + into.len() / cell) {
+            for slab in slabs(shape, *widest, first..first + into.len() / cell) {
                 let length = slab.count.iter().product::<usize>() * cell;
                 let own = into.split_off_mut(..length).context("a slab is too long")?;
                 // The library stores typed values, which need their alignment.
@@ -157,14 +160,30 @@ impl Inquiry<'_> {
         let mut count = 0;
         // SAFETY: The pointer is valid.
         self.calls.check(unsafe { (self.calls.nc_inq_nvars)(self.file, &mut count) })?;
+        let unlimited = self.unlimited_dimensions()?;
         for id in 0..count {
             let Some(variable) = self.variable(id, &mut dataset)? else { continue };
             let shape = Vec::from_iter(dataset.shape(&variable).into_iter().map(|it| it as usize));
             let cell = variable.element.size() as usize;
-            stored.push(Stored { id, cell, cache: self.cache_for(id, cell, &shape)?, shape });
+            let is_unlimited = |at| unlimited.iter().any(|it| self.dimensions.get(it) == Some(at));
+            let widest = variable.dimensions.iter().rposition(is_unlimited).unwrap_or(0);
+            let cache = self.cache_for(id, cell, &shape)?;
+            stored.push(Stored { id, cell, shape, widest, cache });
             dataset.variables.push(variable);
         }
         Ok(dataset)
+    }
+
+    /// By the library's numbers.
+    fn unlimited_dimensions(&self) -> Result<Vec<c_int>> {
+        let (calls, mut count) = (self.calls, 0);
+        // SAFETY: Without a list, the call only counts.
+        calls.check(unsafe { (calls.nc_inq_unlimdims)(self.file, &mut count, null_mut()) })?;
+        let mut ids = vec![0; usize::try_from(count)?];
+        // SAFETY: The list has room for all.
+        let status = unsafe { (calls.nc_inq_unlimdims)(self.file, &mut count, ids.as_mut_ptr()) };
+        calls.check(status)?;
+        Ok(ids)
     }
 
     fn refuse_groups(&mut self) -> Result<()> {
