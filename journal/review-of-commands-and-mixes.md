@@ -34,7 +34,7 @@ A model whose order changes from save to save would then need `sheaf accept` aft
 
 ## What held
 
-- Some 470 runs of `export`, `copy`, `verify` and `digest`, alone and on three ranks, beside a job that saved, went back and used numbers again. They had mapped arrays with fills, in `flat`, and compressed in
+- 416 runs of `export`, `copy`, `verify` and `digest`, alone and on three ranks, beside a job that saved, went back and used numbers again. They had mapped arrays with fills, in `flat`, and compressed in
   `segments` and on servers. About half were paused for 3 s, and a quarter had a process killed. Every export and copy that appeared was whole, and none hung. The digests' values were not compared.
 - Five formats of netCDF with records, scalars, texts and fills, and five of FV3's restarts in Fortran's order, went in and came out alike.
 - Under Slurm, ranks shared each command, and a batch script or `salloc` ran it alone. A copy onto its own store, under a number that is taken, or over a user's file was refused.

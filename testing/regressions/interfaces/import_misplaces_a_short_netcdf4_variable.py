@@ -41,7 +41,7 @@ for name, (axes, count) in VARIABLES.items():
     variable = made("nc_def_var", file, name.encode(), INT, len(axes), listed(c_int, [ids[axis] for axis in axes]))
     cells = range(1, math.prod(count) + 1)
     call("nc_put_vara_int", file, variable, listed(c_size_t, [0] * len(axes)), listed(c_size_t, count), listed(c_int, cells))
-    written = dict(zip(itertools.product(*map(range, count)), cells))
+    written = dict(zip(itertools.product(*map(range, count)), cells, strict=True))
     wanted += [written.get(cell, FILL) for cell in itertools.product(*(range(LENGTHS[axis]) for axis in axes))]
 call("nc_close", file)
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A model saves its fields in several opens, and then writes the last once more, as to mark its header complete. That close looks like
-the start of the next save, which so seems complete one close early. The restart must not read that mix. CONTROL=1 writes each field once."""
+the start of the next save, which so seems complete one close early. The restart must not read that mix.
+CONTROL=1 writes each field once."""
 import os
 
 from saving import judge
