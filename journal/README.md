@@ -75,6 +75,7 @@ Older entries use words that the code has since dropped:
 | [one-deadline](one-deadline.md) | Every sign of a lack counts towards one deadline, which bounds the sum of all waits |
 | [hung-disks](hung-disks.md) | A server times its own disk, and counts as paused while that hangs |
 | [failed-disks](failed-disks.md) | Each confirmation reads from the disk itself, and a probe tells a failed disk from a bad object |
+| [balance](balance.md) | Servers of uneven speed get stripes by their expected wait, and separate aggregators go by what each node has left |
 | [lost-and-slow-servers](lost-and-slow-servers.md) | A late sync races a rebuild, and a slow disk is given few writes |
 | [rolling-restart](rolling-restart.md) | A restart costs only what that server had not sealed, which the ranks give again |
 | [stuck-targets](stuck-targets.md) | A file whose call is late is given up, and keeps no memory |

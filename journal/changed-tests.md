@@ -758,6 +758,7 @@ A tester of the servers' fixes read the first two of these. The third had no sec
 | test | what changed | verdict |
 | --- | --- | --- |
 | `a_leader_that_dies_while_it_waits_for_a_quorum_…`, and `known.rs` | it replayed seed 385 of `racks`, and knew the bug by that seed's exact time. It now runs `death-at-refusal`, a third of whose seeds show the bug, and the judge names the bug from its log of faults: a node died while servers were short, at least 10 s before the deadline, and the call ended within 30 s of that | the same bug, from any seed. **Looser** in that any seed of a sweep may meet it, within the same allowance of one in 1,000 |
+| the unit tests of `gather.rs` | their cluster now has its aggregators in the job, where cells are still of one size. A new test has the sizes for separate ones | the same assertions |
 
 ## Fill values that change
 

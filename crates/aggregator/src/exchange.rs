@@ -98,7 +98,7 @@ impl Walker {
     }
 
     /// The source in another process that holds all of `window`, and its share, if that can be sent.
-    fn whole_parcel(&self, window: &Window) -> Option<(usize, Share)> {
+    pub fn whole_parcel(&self, window: &Window) -> Option<(usize, Share)> {
         let source = window.sole_source().filter(|source| Some(*source) != self.home)?;
         let share = window.share_of(source, self.attempt);
         (!share.has_tiny_places(self.resources.cluster.stripe)).then_some((source, share))

@@ -52,11 +52,11 @@ impl MemoryBudgets {
         self.windows.crowds_out_another() || self.transit.crowds_out_another()
     }
 
-    /// Waits for `bytes` of [`MemoryPlan::for_bytes`], which a rank of this node is to use.
-    pub async fn lend(&self, bytes: usize) -> [Permit; 2] {
+    /// Waits for `bytes` of [`MemoryPlan::for_bytes`], for a use that needs nothing more of either budget.
+    pub async fn lend(&self, bytes: usize) -> Permit {
         let share = |budget: &Budget| bytes * budget.total() / self.plan.for_bytes();
         let windows = self.windows.reserve(share(&self.windows)).await;
-        [windows, self.transit.reserve(share(&self.transit)).await]
+        windows.and(self.transit.reserve(share(&self.transit)).await)
     }
 
     /// Whether one of the budgets that tasks wait for has nothing left.

@@ -7,6 +7,7 @@ use futures::FutureExt;
 use sheaf_core::message::aggregator::{AggregatorError, Done, RunTask};
 use sheaf_core::table::Overlaps;
 use sheaf_core::window::Walk;
+use sheaf_net::{Budget, Buffer};
 
 use crate::pipeline::Overlap;
 use crate::saving::{CutWindow, Feed, Saving};
@@ -15,16 +16,26 @@ use crate::walker::Walker;
 struct CellFeed {
     walker: Arc<Walker>,
     walk: Walk,
+    /// Limits the bytes that are being pulled from a cell's only node, while other tasks wait for windows. If
+    /// that node is slow, they then still have half of those.
+    pulls: Budget,
 }
 
 impl Feed for CellFeed {
     async fn next(&mut self) -> Result<Option<CutWindow>, AggregatorError> {
-        let Some((window, room)) = self.walker.next_window(&mut self.walk).await? else {
-            return Ok(None);
+        let Some(window) = self.walker.next_layout(&mut self.walk).await? else { return Ok(None) };
+        let bytes = Buffer::footprint(window.extents.bytes() as usize);
+        let pull = match self.walker.resources.memory.windows.is_exhausted() {
+            true => Some(self.pulls.reserve(bytes).await),
+            false => self.pulls.try_reserve(bytes),
         };
+        let (window, room) = self.walker.with_room(window).await;
         let walker = self.walker.clone();
         let extents = window.extents.clone();
-        let take = async move { walker.take(&window, Some(room)).await };
+        let take = async move {
+            let _pull = pull;
+            walker.take(&window, Some(room)).await
+        };
         Ok(Some(CutWindow { extents, take: take.boxed() }))
     }
 }
@@ -45,7 +56,11 @@ pub async fn save(
         encoder: resources.encoder.with(request.compression),
         new_writer: &|_| resources.writer(request, &next_object, walker.counter.clone()),
     };
-    let feed = CellFeed { walker: walker.clone(), walk: walker.walk(Overlaps::Refuse) };
+    let has_one_other_node = walker.holders.len() == 1 && walker.home.is_none();
+    // An eighth of all room is for parity.
+    let half = resources.memory.plan.for_bytes() * 7 / 16;
+    let pulls = Budget::new(if has_one_other_node { half } else { usize::MAX });
+    let feed = CellFeed { walker: walker.clone(), walk: walker.walk(Overlaps::Refuse), pulls };
     let mut done = saving.run(feed).await?;
     add(&mut done, walker.done());
     Ok(done)

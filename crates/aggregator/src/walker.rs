@@ -120,12 +120,18 @@ impl Walker {
     }
 
     /// Reserves memory for the window, for its description, and for its parity.
-    async fn with_room(&self, window: Window) -> (Window, Permit) {
+    pub async fn with_room(&self, window: Window) -> (Window, Permit) {
         let (length, cluster) = (window.extents.bytes() as usize, &self.resources.cluster);
         let stripe = Buffer::footprint(length.div_ceil(cluster.width_with(self.parity)));
         let parity = if self.is_load { 0 } else { stripe * usize::from(self.parity) };
         let room = Buffer::footprint(length) + parity + window.footprint();
-        (window, self.resources.memory.windows.reserve(room).await)
+        let memory = &self.resources.memory;
+        // A window that is pulled whole needs no room in transit, and so may have that room itself.
+        let permit = match !self.is_load && self.whole_parcel(&window).is_some() {
+            true => memory.lend(room).await,
+            false => memory.windows.reserve(room).await,
+        };
+        (window, permit)
     }
 
     async fn list(

@@ -88,6 +88,8 @@ pub struct StoreTraits {
     pub has_short_strands: bool,
     /// Into how many windows a strand may cut a group, so that more ranks have room to work at once.
     pub most_windows_a_group: u64,
+    /// The fewest windows for which a segment's index has room. This counts only where stripes are tiny.
+    pub least_windows_a_segment: usize,
 }
 
 impl StoreTraits {
@@ -102,6 +104,7 @@ impl StoreTraits {
         // A shorter window has shorter stripes, which disks write more slowly. A quarter is within a
         // rank's own limit, however many ranks a node has.
         most_windows_a_group: 4,
+        least_windows_a_segment: 3,
     };
 
     const FOLDER: Self = Self {
@@ -113,6 +116,7 @@ impl StoreTraits {
         least_strand_groups: 1,
         has_short_strands: true,
         most_windows_a_group: 8,
+        least_windows_a_segment: 3,
     };
 }
 

@@ -2,7 +2,11 @@
 //!
 //! Each writer has its own *neighbourhood* of about nine more servers than a group needs. That
 //! bounds its connections and the parts of a segment, and still leaves it a choice. Within it the
-//! writer takes the servers that it expects to answer soonest, one from each failure domain.
+//! writer takes the servers that it expects to answer soonest, one from each failure domain. So all
+//! queues take about equally long, and a slow server gets less.
+//!
+//! A second copy of a stripe takes a place in such a queue. It is sent only once the first has waited far
+//! longer than the copy would.
 //!
 //! A failure domain is *late* once the writer has waited a while for it and for no other. Only the last
 //! such domain is remembered, so that wrong guesses on a busy cluster never leave few to choose from.
@@ -19,6 +23,12 @@ const SPARE_SERVERS: usize = 9;
 /// A pace is as good as forgotten after so many half-lives. To halve it further would underflow after some
 /// idle hours, and that kills a program which traps floating-point exceptions.
 const MOST_HALVINGS: f64 = 64.0;
+/// The seconds by which paces differ for no reason. Servers that are hardly busy then count as equal, and fill evenly.
+const PACE_NOISE: f64 = 0.005;
+/// Expected waits are compared in steps, of which the usual pace has so many.
+const STEPS_IN_PACE: f64 = 4.0;
+/// A stripe is copied to a server once it has waited this many times as long as the copy is expected to.
+const WAITS_BEFORE_HEDGE: f64 = 3.0;
 
 /// One writer's knowledge of one server.
 #[derive(Debug, Clone, Default)]
@@ -31,6 +41,8 @@ struct Candidate {
     placed: u64,
     /// Seconds for each write that it had in flight, smoothed, and when that was last learned.
     pace: Option<(f64, Duration)>,
+    /// Since when it has had writes in flight, and has answered none.
+    silent_since: Duration,
 }
 
 impl Candidate {
@@ -39,6 +51,21 @@ impl Candidate {
         let halvings = now.saturating_sub(since).div_duration_f64(timeouts::SERVER_PACE_HALF_LIFE);
         Some(pace * 0.5f64.powf(halvings.min(MOST_HALVINGS)))
     }
+
+    /// The seconds that one more write is expected to take, among servers of the `usual` pace.
+    fn wait(&self, usual: f64, now: Duration) -> f64 {
+        let pace = self.pace(now).unwrap_or(usual);
+        let silence = now.saturating_sub(self.silent_since).as_secs_f64();
+        let overdue = if self.in_flight > 0 { (silence - pace).max(0.0) } else { 0.0 };
+        f64::from(self.in_flight + 1) * (pace + PACE_NOISE) + overdue
+    }
+}
+
+/// Zero if there are no `seconds`.
+fn median(seconds: impl Iterator<Item = f64>) -> f64 {
+    let mut sorted = Vec::from_iter(seconds);
+    sorted.sort_by(f64::total_cmp);
+    sorted.get(sorted.len() / 2).copied().unwrap_or(0.0)
 }
 
 /// A write that has been placed, to be given back to [`Placement::ended`].
@@ -113,15 +140,9 @@ impl Placement {
         let mut ranked: Vec<_> =
             self.candidates.iter().filter(|c| !c.retired && usable(c.id)).collect();
         let near = self.neighbourhood.min(ranked.len());
-        let mut paces: Vec<_> = ranked[..near].iter().filter_map(|c| c.pace(now)).collect();
-        paces.sort_by(f64::total_cmp);
-        let usual = paces.get(paces.len() / 2).copied().unwrap_or(0.0).max(1e-6);
-        // Differences of less than twice are noise, and are left to the queue lengths to sort out.
-        let delay = |candidate: &Candidate| {
-            let slowness =
-                candidate.pace(now).map_or(1.0, |pace| (pace / usual / 2.0).max(1.0).powi(2));
-            (f64::from(candidate.in_flight + 1) * slowness) as u64
-        };
+        let usual = median(ranked[..near].iter().filter_map(|it| it.pace(now)));
+        let step = (usual + PACE_NOISE) / STEPS_IN_PACE;
+        let delay = |candidate: &Candidate| (candidate.wait(usual, now) / step).round() as u64;
         let late = self.late_since(now.saturating_sub(timeouts::SERVER_PACE_HALF_LIFE));
         ranked[..near].sort_by_cached_key(|it| (late == Some(it.domain), delay(it), it.placed));
 
@@ -137,9 +158,22 @@ impl Placement {
         ranked.into_iter().filter(takes_domain).map(|c| c.id).take(count).collect()
     }
 
+    /// Whether `server` has time for a second copy of a stripe whose group `began` then. One that has none of
+    /// this writer's stripes may have many of others', so it is taken to be no quicker than most.
+    pub fn has_time(&self, server: ServerId, began: Duration, now: Duration) -> bool {
+        let known = || self.candidates.iter().filter(|it| it.pace.is_some() || it.in_flight > 0);
+        let usual = median(known().filter_map(|it| it.pace(now)));
+        let of_most = median(known().filter(|it| it.pace.is_some()).map(|it| it.wait(usual, now)));
+        let own = known().find(|it| it.id == server).map_or(0.0, |it| it.wait(usual, now));
+        own.max(of_most) * WAITS_BEFORE_HEDGE <= now.saturating_sub(began).as_secs_f64()
+    }
+
     /// A write to `server` begins.
     pub fn started(&mut self, server: ServerId, now: Duration) -> Ticket {
         let queued = self.find(server).map_or(1, |candidate| {
+            if candidate.in_flight == 0 {
+                candidate.silent_since = now;
+            }
             candidate.in_flight += 1;
             candidate.placed += 1;
             candidate.in_flight
@@ -155,6 +189,9 @@ impl Placement {
         let sample = now.saturating_sub(ticket.since).as_secs_f64() / f64::from(ticket.queued);
         let known = candidate.pace(now).unwrap_or(sample);
         let pace = if answered { 0.75 * known + 0.25 * sample } else { known.max(sample) };
+        if answered {
+            candidate.silent_since = now;
+        }
         candidate.pace = Some((pace, now));
         self.note_busy(now);
     }
@@ -259,6 +296,55 @@ mod tests {
         let later = Duration::from_secs(120);
         answer_all(&mut placement, 1..10, later);
         assert!(placement.choose(9, &[], |_| true, later).contains(&ServerId(0)));
+    }
+
+    /// Has each of 25 servers answer one write, in so many milliseconds as `took` says.
+    fn after_answers(took: impl Fn(u16) -> u64) -> Placement {
+        let mut placement = Placement::new(&Cluster { parity: 2, ..cluster(25, 1) }, 0, 1);
+        for server in 0..25 {
+            let ticket = placement.started(ServerId(server), START);
+            placement.ended(ticket, true, Duration::from_millis(took(server)));
+        }
+        placement
+    }
+
+    /// How many stripes of five groups each server gets.
+    fn shares(mut placement: Placement, now: Duration) -> Vec<u32> {
+        let mut shares = vec![0; 25];
+        for _ in 0..5 {
+            for server in placement.choose(18, &[], |_| true, now) {
+                placement.started(server, now);
+                shares[usize::from(server.0)] += 1;
+            }
+        }
+        shares
+    }
+
+    #[test]
+    fn busy_servers_get_stripes_by_their_speed_and_idle_ones_get_equal_shares() {
+        let now = Duration::from_millis(200);
+        let busy = shares(after_answers(|server| if server < 10 { 180 } else { 100 }), now);
+        assert!(busy[..10].iter().all(|share| *share <= 3), "{busy:?}");
+        assert!(busy[10..].iter().all(|share| *share >= 4), "{busy:?}");
+        let idle = shares(after_answers(|server| if server < 10 { 2 } else { 1 }), now);
+        assert!(idle.iter().all(|share| (3..=4).contains(share)), "{idle:?}");
+    }
+
+    #[test]
+    fn a_server_that_has_stopped_answering_gets_no_more() {
+        let mut placement = after_answers(|_| 100);
+        placement.started(ServerId(3), Duration::from_millis(100));
+        assert_eq!(shares(placement, Duration::from_millis(700))[3], 0);
+    }
+
+    #[test]
+    fn no_server_has_time_for_a_hedge_while_most_have_long_queues() {
+        let (mut placement, at) = (after_answers(|_| 100), Duration::from_millis);
+        assert!(placement.has_time(ServerId(24), at(100), at(500)));
+        for server in (0..18).cycle().take(18 * 4) {
+            placement.started(ServerId(server), at(500));
+        }
+        assert!(!placement.has_time(ServerId(24), at(100), at(500)));
     }
 
     #[test]

@@ -51,6 +51,19 @@ pub struct Permit {
     state: Arc<Mutex<State>>,
     borrower: u64,
     price: usize,
+    /// See [`Self::and`].
+    other: Option<Box<Permit>>,
+}
+
+impl Permit {
+    /// One permit that stands for both, which may be of different budgets.
+    pub fn and(mut self, other: Self) -> Self {
+        self.other = Some(Box::new(match self.other.take() {
+            Some(earlier) => earlier.and(other),
+            None => other,
+        }));
+        self
+    }
 }
 
 /// A request's place in line, which it leaves when this is dropped.
@@ -178,7 +191,7 @@ impl State {
     fn lend(&mut self, shared: &Arc<Mutex<Self>>, borrower: u64, price: usize) -> Permit {
         self.free -= price;
         self.accounts.entry(borrower).or_default().held += price;
-        Permit { state: shared.clone(), borrower, price }
+        Permit { state: shared.clone(), borrower, price, other: None }
     }
 
     fn change_account(&mut self, borrower: u64, change: impl FnOnce(&mut Account)) {

@@ -126,6 +126,11 @@ impl Job {
         let domains = if world.has_large_shares() { Domains::Local } else { domains };
         let domains = if world.has_many_nodes() { Domains::Gather } else { domains };
         let compression = rng.pick(&[Compression::Auto, Compression::On, Compression::Off]);
+        // A timed save takes the path of one that has too many ranks for strands.
+        let (domains, compression) = match world.has_paced_machines() {
+            true => (Domains::Gather, Compression::Off),
+            false => (domains, compression),
+        };
         tracing::info!("lane {lane} starts a job, with ranks on nodes {nodes:?}");
         let world = world.clone();
         let job = Arc::new(Self {

@@ -148,6 +148,14 @@ pub enum Scenario {
     LostServer,
     /// As `LostServer`, where every disk has a long queue.
     LongQueues,
+    /// A large save on machines of uneven speed, with at most one routine fault. All must end together.
+    Uneven,
+    /// As `Uneven`, with four times the bytes: a sixteenth of Cirrus-9.
+    UnevenLong,
+    /// As `Uneven`, with four times the machines, so that a writer knows only some of the servers.
+    UnevenWide,
+    /// As `Uneven`, where some nodes give separate aggregators their bytes at a quarter of the speed.
+    SlowSources,
     /// The servers are restarted one at a time, at any pace. No call may fail.
     RollingRestart,
     /// As `RollingRestart`, where a roll that never ends earns a call no more time.
@@ -377,6 +385,9 @@ pub fn simulate(
         Scenario::SlowReadBack => cluster = folder::distant::cluster(&rng, 256),
         Scenario::Wide => world::widen(&mut cluster, &rng),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&rng),
+        Scenario::Uneven | Scenario::UnevenLong | Scenario::UnevenWide | Scenario::SlowSources => {
+            cluster = scripted::uneven::cluster(scenario)
+        }
         Scenario::LongQueues => cluster = scripted::lost_server::wide_cluster(),
         Scenario::RollingRestart | Scenario::TimedRoll | Scenario::OneRoll => {
             cluster = scripted::rolling_restart::cluster(&rng)
@@ -416,6 +427,7 @@ pub fn simulate(
             | Scenario::StalledJobs
             | Scenario::ShortStall
             | Scenario::TwoLacks
+            | Scenario::SlowSources
             | Scenario::SeparateRegrid
     );
     if seed % 3 == 2 && !needs_aggregators {

@@ -6,19 +6,25 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 /// A random number generator that all parts of one simulation share.
-pub struct SharedRng(Mutex<fastrand::Rng>);
+pub struct SharedRng {
+    pub seed: u64,
+    state: Mutex<fastrand::Rng>,
+}
 
 impl SharedRng {
     pub fn new(seed: u64) -> Self {
-        Self(Mutex::new(fastrand::Rng::with_seed(sheaf_core::codec::scramble(seed))))
+        Self {
+            seed,
+            state: Mutex::new(fastrand::Rng::with_seed(sheaf_core::codec::scramble(seed))),
+        }
     }
 
     pub fn any(&self) -> u64 {
-        self.0.lock().u64(..)
+        self.state.lock().u64(..)
     }
 
     pub fn within(&self, range: RangeInclusive<u64>) -> u64 {
-        self.0.lock().u64(range)
+        self.state.lock().u64(range)
     }
 
     pub fn below(&self, limit: usize) -> usize {

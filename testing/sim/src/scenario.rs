@@ -129,6 +129,9 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         }
         Scenario::InheritedRot => return inherited_rot::play(world).await,
         Scenario::LostServer => return lost_server::play(world, host).await,
+        Scenario::Uneven | Scenario::UnevenLong | Scenario::UnevenWide | Scenario::SlowSources => {
+            return crate::scripted::uneven::play(world, scenario).await;
+        }
         Scenario::LongQueues => return lost_server::behind_long_queues(world, host).await,
         Scenario::RollingRestart | Scenario::TimedRoll | Scenario::OneRoll => {
             return rolling_restart::play(world, host, scenario).await;

@@ -111,6 +111,13 @@ fn a_lost_or_crawling_server_adds_little_to_a_save() {
 }
 
 #[test]
+fn a_save_to_busy_servers_of_uneven_speed_sends_little_twice_and_keeps_all_busy() {
+    let listed =
+        "timed None, timed DeadServer, timed HungServer, timed CutOffServer, timed TwoAggregators";
+    holds(Scenario::Uneven, 15, listed);
+}
+
+#[test]
 fn a_lost_or_crawling_server_adds_little_to_a_save_whose_disks_have_long_queues() {
     holds(Scenario::LongQueues, 48, "timed Restart, timed PowerLoss, timed Isolation, timed Crawl");
 }

@@ -30,6 +30,8 @@ impl Attempt<'_> {
 
         let stats: Vec<_> = tasks.iter().map(|task| &task.stats).collect();
         let mut schedule = Schedule::of(&self.context.cluster, &stats, queues, self.last_epoch);
+        let source_of = |task: usize| tasks[task].owner.and(tasks[task].stats.sole_holder());
+        schedule = schedule.with_sources(source_of, aggregators.iter().map(|it| it.home).collect());
         // Tasks are held back so that another aggregator can take them, and here there is none. A load
         // waits for its indexes first, which leaves the windows idle if servers are slow to answer.
         if aggregators.len() == 1 && tasks.iter().all(|it| matches!(*it.task, Task::Load(_))) {

@@ -147,6 +147,11 @@ impl GroupWrite {
         self.next_hedge = Some(now + timeouts::straggler_hedge(now.saturating_sub(self.began) / 2));
     }
 
+    /// The servers beside which a hedge would have to go.
+    pub fn used(&self) -> &[ServerId] {
+        &self.used
+    }
+
     /// Whether the stripe at `index` has yet to be stored.
     pub fn awaits(&self, index: usize) -> bool {
         self.stored[index].is_none()

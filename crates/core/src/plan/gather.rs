@@ -9,6 +9,7 @@
 //!   what some node saved needs only that node's, which [`mirror`] finds by their fingerprint.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use super::census::{CellStats, Census, Holding, NodeSet};
 use super::cost::LEAST_GROUPS;
@@ -22,6 +23,13 @@ use crate::{ByteRange, Cluster, NodeId};
 /// Cells for each node or aggregator, in a large call. An update frees the space of a band only
 /// when it has compacted all of it, so there must not be too few.
 const CELLS_PER_NODE: u64 = 8;
+/// With separate aggregators, a cell is at most this part of what its node has left. So one that is slow,
+/// or must be begun again, can still end with the others.
+const CELLS_IN_REST: u64 = 3;
+/// The last cells need be no smaller than this part of an aggregator's work.
+const LAST_CELLS_IN_DOMAIN: u64 = 128;
+/// Nor are they smaller than this part of the first, so that there are under twice as many in all.
+const MOST_SHRINKING: u64 = 8;
 /// The most gathering cells that are planned for, which bounds the coordinator's memory.
 const MAX_CELLS: u64 = 1 << 14;
 /// The most nodes that may interleave in a band. A task that compacts a range of it, or reads a little,
@@ -78,9 +86,39 @@ pub fn gather(
     let total: u64 = cells.iter().map(|(_, stats)| stats.bytes).sum();
     let aggregators = holdings.len().max(cluster.aggregators.len()).max(1) as u64;
     let least = (total / aggregators / 2).clamp(1, LEAST_GROUPS * cluster.group_bytes());
-    let share = (total / (aggregators * CELLS_PER_NODE).min(MAX_CELLS)).max(least);
-    let bands = join(cells, |band| band.bytes >= share * band.nodes.iter().count() as u64);
+    let share = |most_cells| (total / (aggregators * CELLS_PER_NODE).min(most_cells)).max(least);
+    let bands = if cluster.aggregators_in_job {
+        // A node's cells stay with it, so smaller ones would even nothing out.
+        join(cells, |band| band.bytes >= share(MAX_CELLS) * band.nodes.iter().count() as u64)
+    } else {
+        let most = share(MAX_CELLS / 2);
+        let last = total / cluster.aggregators.len().max(1) as u64 / LAST_CELLS_IN_DOMAIN;
+        shrinking_bands(cells, holdings, last.max(most / MOST_SHRINKING).clamp(least, most)..=most)
+    };
     are_readable(&bands).then(|| by_node(&bands, holdings))?
+}
+
+/// Bands whose cells have the largest of these `sizes` at first, and get smaller as their nodes have less left.
+fn shrinking_bands(
+    cells: &[(ByteRange, CellStats)],
+    holdings: &Holdings,
+    sizes: RangeInclusive<u64>,
+) -> Vec<(ByteRange, CellStats)> {
+    let (least, most) = sizes.into_inner();
+    let held = |node: NodeId| holdings.get(&node).map_or(0, |holding| holding.bytes);
+    let mut taken = BTreeMap::<NodeId, u64>::new();
+    join(cells, |band| {
+        let left = |node| held(node).saturating_sub(taken.get(&node).copied().unwrap_or(0));
+        let size = |node| (left(node) / CELLS_IN_REST).clamp(least, most);
+        let is_enough = band.bytes >= band.nodes.iter().map(size).fold(0, u64::saturating_add);
+        if is_enough {
+            let all = band.nodes.iter().map(held).fold(1, u64::saturating_add);
+            for node in band.nodes.iter() {
+                *taken.entry(node).or_default() += scale(band.bytes, held(node), all);
+            }
+        }
+        is_enough
+    })
 }
 
 /// As [`gather`], if ranks should write [strands](crate::strands). There is one band, since a rank has files
@@ -177,7 +215,7 @@ pub fn mirror(
 /// Joins neighbouring cells, each run until it `is_enough`, and leaves out those with no pieces.
 fn join(
     cells: &[(ByteRange, CellStats)],
-    is_enough: impl Fn(&CellStats) -> bool,
+    mut is_enough: impl FnMut(&CellStats) -> bool,
 ) -> Vec<(ByteRange, CellStats)> {
     let mut runs = Vec::<(ByteRange, CellStats)>::new();
     for (range, stats) in cells.iter().filter(|(_, stats)| stats.bytes > 0) {
@@ -233,11 +271,14 @@ mod tests {
     }
 
     fn saved(nodes: u64, size: u64) -> (Vec<NodeCell>, Manifest) {
+        saved_to(&Cluster { aggregators_in_job: true, ..cluster(10, nodes as u16) }, nodes, size)
+    }
+
+    fn saved_to(cluster: &Cluster, nodes: u64, size: u64) -> (Vec<NodeCell>, Manifest) {
         let ranges: Vec<_> = (0..128).map(|n| ByteRange::at(n * size / 128, size / 128)).collect();
         let Census { cells, holdings } = interleaved(nodes, &ranges);
         let cells: Vec<_> = ranges.into_iter().zip(cells.into_values()).collect();
-        let cluster = cluster(10, nodes as u16);
-        let cells = gather(&cluster, Domains::Local, &cells, &holdings).unwrap();
+        let cells = gather(cluster, Domains::Local, &cells, &holdings).unwrap();
         let band = |(serial, cell): (u32, &NodeCell)| {
             let segment = segment(serial, cell.range, cell.stats.bytes);
             Band::new(vec![cell.range], vec![Member { segment, owner: Some(cell.owner) }])
@@ -252,6 +293,15 @@ mod tests {
         assert!(image.is_sound());
         assert_eq!(cells.len(), 4 * CELLS_PER_NODE as usize);
         assert!(cells.iter().all(|cell| cell.stats.bytes == 128 * MIB));
+    }
+
+    #[test]
+    fn cells_for_separate_aggregators_get_smaller_towards_the_end() {
+        let (cells, image) = saved_to(&cluster(10, 2), 4, 16384 * MIB);
+        assert!(image.is_sound());
+        let of_first = cells.iter().filter(|cell| cell.stats.sole_holder() == Some(NodeId(0)));
+        let sizes = Vec::from_iter(of_first.map(|cell| cell.stats.bytes / MIB));
+        assert_eq!(sizes, [512, 512, 512, 512, 512, 512, 352, 224, 160, 96, 64, 64, 64]);
     }
 
     #[test]

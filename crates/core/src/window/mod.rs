@@ -61,7 +61,8 @@ impl IndexRoom {
     /// The room in an empty index.
     pub fn of(cluster: &Cluster) -> Self {
         let stripe = cluster.stripe as usize;
-        let entries = (stripe / 8).div_ceil(Self::ENTRY_SIZE).max(3);
+        let entries = (stripe / 8).div_ceil(Self::ENTRY_SIZE);
+        let entries = entries.max(cluster.traits.least_windows_a_segment);
         let lists = Self::LIST_STRIPES * stripe + entries * size_of::<Extents>();
         Self { entries, lists, patterns: Packer::default() }
     }

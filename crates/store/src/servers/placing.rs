@@ -82,8 +82,9 @@ impl<'a> Placing<'a> {
                     // Beside fewer than two others, a stripe is too often the only one by chance.
                     self.awaited
                         .retain(|(index, _)| self.stripes.len() > 2 && self.group.awaits(*index));
-                    let timer =
-                        hedge_at.map(|at| until_late(servers, &self.awaited, self.began, at));
+                    let timer = hedge_at.map(|at| {
+                        until_late(self.writer, &self.awaited, self.group.used(), self.began, at)
+                    });
                     tokio::select! {
                         biased;
                         Some((index, stored)) = self.pending.next() => self.finished(index, stored?)?,
@@ -97,23 +98,28 @@ impl<'a> Placing<'a> {
     }
 }
 
-/// Ends at `hedge_at`, or once the placement finds all the `awaited` stripes of a group late. Behind
-/// long queues that is much sooner.
+/// Ends once it is `hedge_at`, and a server that is not `used` has time for a stripe. Behind long queues, the
+/// placement may find all the `awaited` stripes of a group late much sooner.
 async fn until_late(
-    servers: &Servers,
+    writer: &Writer,
     awaited: &[(usize, ServerId)],
+    used: &[ServerId],
     began: Duration,
     hedge_at: Duration,
 ) {
     const LOOKS: u32 = 4;
-    let Servers { host, placement, .. } = servers;
+    let Servers { host, placement, .. } = writer.servers();
     loop {
         let now = host.now();
         let is_late = |(_, server): &(_, _)| placement.lock().is_late(*server, began, now);
-        if now >= hedge_at || (!awaited.is_empty() && awaited.iter().all(is_late)) {
+        let has_time = |server| placement.lock().has_time(server, began, now);
+        if (now >= hedge_at && writer.choose(1, used).into_iter().all(has_time))
+            || (!awaited.is_empty() && awaited.iter().all(is_late))
+        {
             return;
         }
         let pause = timeouts::sole_straggler_hedge(now.saturating_sub(began)) / LOOKS;
-        host.sleep(pause.min(hedge_at.saturating_sub(now))).await;
+        host.sleep(if now < hedge_at { pause.min(hedge_at.saturating_sub(now)) } else { pause })
+            .await;
     }
 }

@@ -23,6 +23,7 @@ pub mod room_returns;
 pub mod silent_node;
 pub mod stalled_jobs;
 pub mod too_few;
+pub mod uneven;
 pub mod unsealed_draft;
 pub mod unverified;
 

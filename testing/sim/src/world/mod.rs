@@ -8,6 +8,7 @@ mod executor;
 mod folder;
 mod machine;
 mod network;
+mod paces;
 mod throttle;
 
 use std::sync::Arc;
@@ -60,6 +61,7 @@ pub struct World {
     /// All the memory that was ever shared. Its token is its index.
     shared: Mutex<Vec<SharedMemory>>,
     throttles: throttle::Throttles,
+    paces: paces::Paces,
     /// The most that a frame, and a call to a disk, take when nothing is wrong.
     latencies: Mutex<(Duration, Duration)>,
     record: Mutex<Record>,
@@ -85,6 +87,7 @@ impl World {
             network: Default::default(),
             shared: Default::default(),
             throttles: Default::default(),
+            paces: Default::default(),
             record: Default::default(),
             rng,
             cluster,

@@ -112,6 +112,7 @@ impl World {
     ) -> io::Result<Pipe> {
         let (here, port) = (process.site, port(&process, &address));
         let there = port.0.unwrap_or_else(|| self.site_of(&address));
+        self.make_contact(here, there).await;
         self.cross(here, there, self.latency(here, there)).await;
         let (sender, accepted) = oneshot::channel();
         match self.network.ports.lock().get(&port) {
@@ -221,11 +222,14 @@ impl sheaf_net::Sender for Sender {
     async fn send(&mut self, frames: Vec<Frame>) -> io::Result<()> {
         let End { world, process, outward, inward } = &*self.end;
         outward.state.wait_until(|state| !state.is_clogged(self.room)).await;
+        let bytes = frames.iter().map(Frame::bulk_len).sum();
+        world.carry_bulk(outward.from, [outward.from, outward.to], bytes).await;
         for frame in &frames {
             let label = frame.head.last_chunk::<10>();
             tracing::trace!("to {}: {label:?}, {} bytes", outward.to, frame.bulk_len());
             world.executor.trace(checksum(&frame.head).into());
             world.fences.overhear(world, frame, &mut self.first_grant);
+            world.note_sent([outward.from, outward.to], frame);
             world.triggers.fire(Trigger::Frame, process);
         }
         match outward.state.read(|state| state.is_unheard) {
@@ -267,11 +271,14 @@ impl sheaf_net::Receiver for Receiver {
     }
 
     async fn bulk(&mut self, into: &mut [u8]) -> io::Result<()> {
+        self.skip_bulk().await?;
         into.copy_from_slice(&self.bulk);
         Ok(())
     }
 
     async fn skip_bulk(&mut self) -> io::Result<()> {
+        let End { world, inward, .. } = &*self.end;
+        world.carry_bulk(inward.to, [inward.from, inward.to], self.bulk.len()).await;
         Ok(())
     }
 }

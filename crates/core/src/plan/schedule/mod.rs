@@ -7,17 +7,20 @@
 //! - An aggregator with nothing left takes the tail of the longest queue, unless that task is pinned and
 //!   its aggregator is trusted. Otherwise it races a grant that is overdue, and the loser is fenced.
 //! - A long grant is overdue only once it has stopped moving bytes: see `progress`.
+//! - Tasks that each have the bytes of one node go by what that node has left: see `sources`.
 //!
 //! Dead, paused, cut-off and slow aggregators therefore all cost time and nothing else.
 
 mod candidates;
 mod progress;
+mod sources;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use self::candidates::{Candidates, Giver, Standing, Taker};
 use self::progress::Progress;
+use self::sources::Sources;
 use super::census::CellStats;
 use super::unreachable::{UnreachableNodes, rest_after};
 use crate::{Cluster, Epoch, NodeId, timeouts};
@@ -102,6 +105,7 @@ pub struct Schedule {
     by_task: BTreeMap<(usize, Epoch), Duration>,
     /// Whoever changes an aggregator's state must then [`Self::relist`] it.
     candidates: Candidates,
+    sources: Sources,
     /// When an aggregator's rest ends, or its rest from some node.
     rests: BTreeSet<(Duration, usize)>,
     /// The time up to which rests have been ended.
@@ -153,6 +157,7 @@ impl Schedule {
             deadlines: BTreeSet::new(),
             by_task: BTreeMap::new(),
             candidates: Candidates::default(),
+            sources: Sources::default(),
             rests: BTreeSet::new(),
             rested_until: Duration::ZERO,
             needs: Box::new(|_, _| true),
@@ -210,6 +215,7 @@ impl Schedule {
         self.aggregators[aggregator].running += 1;
         self.tasks[task].running += 1;
         self.running.insert(grant.epoch, grant);
+        self.sources.granted(grant, self.tasks[task].cost);
         self.relist(aggregator);
         self.set_deadline(grant.epoch);
         self.grants_of(task).into_iter().for_each(|epoch| self.set_deadline(epoch));
@@ -229,27 +235,46 @@ impl Schedule {
         {
             return Some((aggregator, self.to_grant_again.remove(at)?));
         }
-        let first_own = |taker: &Taker| first_for(taker, &self.aggregators[taker.aggregator].queue);
-        if let Some((aggregator, at)) = with_own_tasks.iter().find_map(first_own) {
-            return Some((aggregator, self.aggregators[aggregator].queue.remove(at)?));
-        }
-        if let Some((taker, giver)) = self.choose_to_steal(now) {
-            let task = self.aggregators[giver].queue.pop_back()?;
-            self.relist(giver);
-            return Some((taker, task));
-        }
-        self.choose_to_race(now)
+        let own_or_help = |&Taker { aggregator: taker, .. }: &Taker| {
+            let own = self.next_own_task(taker, now)?;
+            Some((taker, self.task_to_help_with(taker, Some(own), now).unwrap_or((own, taker))))
+        };
+        let chosen = with_own_tasks.iter().find_map(own_or_help);
+        let Some((taker, (task, giver))) = chosen.or_else(|| self.choose_to_steal(now)) else {
+            return self.choose_to_race(now);
+        };
+        let queue = &mut self.aggregators[giver].queue;
+        let is_last = queue.back() == Some(&task);
+        queue.remove(if is_last {
+            queue.len() - 1
+        } else {
+            queue.iter().position(|it| *it == task)?
+        });
+        self.relist(giver);
+        Some((taker, task))
     }
 
-    /// An aggregator with room, and another whose queue ends with a task that the first can take.
-    fn choose_to_steal(&self, now: Duration) -> Option<(usize, usize)> {
+    fn next_own_task(&self, aggregator: usize, now: Duration) -> Option<usize> {
+        let queued = self.aggregators[aggregator].queue.iter().take(LOOKAHEAD).copied();
+        let mut allowed = queued.filter(|task| self.may_take(aggregator, *task, now));
+        match self.sources.is_empty() {
+            true => allowed.next(),
+            false => allowed.min_by_key(|task| self.sources.rank(*task, aggregator)),
+        }
+    }
+
+    /// An aggregator with room, a task that it can take, and the aggregator in whose queue that is.
+    fn choose_to_steal(&self, now: Duration) -> Option<(usize, (usize, usize))> {
         let Candidates { takers, givers, .. } = &self.candidates;
         givers.first()?;
         takers.iter().find_map(|&Taker { aggregator: taker, .. }| {
-            givers.iter().rev().take(LOOKAHEAD).find_map(|&Giver { aggregator: giver, .. }| {
-                let tail = self.aggregators[giver].queue.back()?;
-                self.may_take(taker, *tail, now).then_some((taker, giver))
-            })
+            let tail = |&Giver { aggregator: giver, .. }: &Giver| {
+                let tail = *self.aggregators[giver].queue.back()?;
+                (!self.sources.is_crowded(tail) && self.may_take(taker, tail, now))
+                    .then_some((tail, giver))
+            };
+            let any_tail = || givers.iter().rev().take(LOOKAHEAD).find_map(tail);
+            Some((taker, self.task_to_help_with(taker, None, now).or_else(any_tail)?))
         })
     }
 
@@ -311,6 +336,7 @@ impl Schedule {
         let usual = self.usual_pace.unwrap_or_default();
         // Most nodes may have next to nothing.
         let pace = if is_pinned { usual.max(self.largest_done.1) } else { usual };
+        let pace = pace.max(self.sources.pace_of_others(grant).unwrap_or_default());
         let wait = Duration::from_secs_f64(pace * cost as f64 * OVERDUE) + timeouts::TASK_GRACE;
         let wait = if self.knows_pace_of(grant.task) {
             wait
@@ -344,9 +370,11 @@ impl Schedule {
         own.map(|((_, epoch), _)| *epoch).collect()
     }
 
-    /// Counts a grant that `took` so long for a task of this `cost`.
-    fn note_pace(&mut self, cost: u64, took: Duration) {
+    /// Counts a grant that `took` so long.
+    fn note_pace(&mut self, grant: Grant, took: Duration) {
+        let cost = self.tasks[grant.task].cost;
         let pace = took.as_secs_f64() / cost as f64;
+        self.sources.finished(grant, pace).iter().for_each(|other| self.set_deadline(other.epoch));
         let is_much_larger = cost / 2 > self.largest_done.0;
         if cost > self.largest_done.0 {
             self.largest_done = (cost, pace);
@@ -386,6 +414,7 @@ impl Schedule {
     fn end(&mut self, epoch: Epoch) -> Option<Grant> {
         let grant = self.running.remove(&epoch)?;
         self.progress.remove(&epoch);
+        self.sources.ended(grant);
         self.aggregators[grant.aggregator].running -= 1;
         self.aggregators[grant.aggregator].unreachable.trial.take_if(|trial| *trial == epoch);
         self.tasks[grant.task].running -= 1;
@@ -412,7 +441,7 @@ impl Schedule {
         self.aggregators[grant.aggregator]
             .unreachable
             .remove(|node| (self.needs)(grant.task, node));
-        self.note_pace(self.tasks[grant.task].cost, now.saturating_sub(grant.since));
+        self.note_pace(grant, now.saturating_sub(grant.since));
         self.relist(grant.aggregator);
         let rivals = self.revoke_all(self.grants_of(grant.task));
         for overtaken in rivals.iter().filter(|rival| rival.epoch < epoch) {

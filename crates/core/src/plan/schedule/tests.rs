@@ -199,3 +199,48 @@ fn a_full_store_ends_all_races_and_puts_off_the_next() {
     assert_eq!(grants(&mut schedule, at(31_999)), []);
     assert_eq!(grants(&mut schedule, at(32_000)), [(1, 0, 3)]);
 }
+
+/// Aggregator `n` is on node `2n`, and has six tasks of that node and six of the next, in turn. Task `t` has the
+/// bytes of node `t % 4`.
+fn of_four_sources() -> Schedule {
+    let queue = |aggregator| (0..24).filter(|task| task % 4 / 2 == aggregator).collect();
+    let homes = vec![Some(NodeId(0)), Some(NodeId(2))];
+    Schedule::new(&[100; 24], vec![queue(0), queue(1)], 2, Epoch(0))
+        .with_sources(|task| Some(NodeId(task as u32 % 4)), homes)
+}
+
+/// Finishes the running grant of `task`, and gives the aggregator and the task of each grant that follows.
+fn finish(schedule: &mut Schedule, task: usize, now: Duration) -> Vec<(usize, usize)> {
+    let epoch = schedule.running().find(|grant| grant.task == task).unwrap().epoch;
+    schedule.finished(epoch, now);
+    grants(schedule, now).into_iter().map(|(aggregator, task, _)| (aggregator, task)).collect()
+}
+
+#[test]
+fn a_slow_source_gets_help_early_and_takes_only_one_place_of_its_own_aggregator() {
+    let mut schedule = of_four_sources();
+    assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1), (1, 2, 2), (0, 1, 3), (1, 3, 4)]);
+    // Node 1 is slow.
+    assert_eq!(finish(&mut schedule, 0, at(100)), [(0, 4)]);
+    assert_eq!(finish(&mut schedule, 2, at(100)), [(1, 6)]);
+    assert_eq!(finish(&mut schedule, 3, at(100)), [(1, 7)]);
+    assert_eq!(finish(&mut schedule, 6, at(200)), [(1, 10)]);
+    assert_eq!(finish(&mut schedule, 7, at(200)), [(1, 11)]);
+    assert_eq!(finish(&mut schedule, 11, at(300)), [(1, 5)]);
+}
+
+#[test]
+fn a_task_is_not_raced_if_its_source_was_as_slow_for_another_aggregator() {
+    let raced_at = |slow_source| {
+        let queues = vec![vec![0], vec![1], vec![2], vec![3]];
+        let source_of = |task| Some(NodeId(if task == 1 { slow_source } else { task as u32 }));
+        let mut schedule =
+            Schedule::new(&[100; 4], queues, 1, Epoch(0)).with_sources(source_of, Vec::new());
+        grants(&mut schedule, at(0));
+        for (epoch, now) in [(3, 1000), (4, 1000), (2, 2000)] {
+            schedule.finished(Epoch(epoch), at(now));
+        }
+        schedule.next_wake(at(2000)).map(|due| due.as_secs())
+    };
+    assert_eq!([raced_at(0), raced_at(1)], [Some(4), Some(2)]);
+}
