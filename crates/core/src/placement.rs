@@ -43,6 +43,8 @@ struct Candidate {
     pace: Option<(f64, Duration)>,
     /// Since when it has had writes in flight, and has answered none.
     silent_since: Duration,
+    /// Whether its pace has been learned since the writer was last idle. An older one is of queues that are gone.
+    is_pace_fresh: bool,
 }
 
 impl Candidate {
@@ -54,7 +56,12 @@ impl Candidate {
 
     /// The seconds that one more write is expected to take, among servers of the `usual` pace.
     fn wait(&self, usual: f64, now: Duration) -> f64 {
-        let pace = self.pace(now).unwrap_or(usual);
+        let pace = match self.pace(now) {
+            Some(pace) if self.is_pace_fresh => pace,
+            // What is old tells only of a server that is far slower than the others.
+            Some(pace) if pace > 2.0 * usual => usual * (pace / usual.max(1e-6) / 2.0).powi(2),
+            _ => usual,
+        };
         let silence = now.saturating_sub(self.silent_since).as_secs_f64();
         let overdue = if self.in_flight > 0 { (silence - pace).max(0.0) } else { 0.0 };
         f64::from(self.in_flight + 1) * (pace + PACE_NOISE) + overdue
@@ -161,9 +168,9 @@ impl Placement {
     /// Whether `server` has time for a second copy of a stripe whose group `began` then. One that has none of
     /// this writer's stripes may have many of others', so it is taken to be no quicker than most.
     pub fn has_time(&self, server: ServerId, began: Duration, now: Duration) -> bool {
-        let known = || self.candidates.iter().filter(|it| it.pace.is_some() || it.in_flight > 0);
+        let known = || self.candidates.iter().filter(|it| it.is_pace_fresh);
         let usual = median(known().filter_map(|it| it.pace(now)));
-        let of_most = median(known().filter(|it| it.pace.is_some()).map(|it| it.wait(usual, now)));
+        let of_most = median(known().map(|it| it.wait(usual, now)));
         let own = known().find(|it| it.id == server).map_or(0.0, |it| it.wait(usual, now));
         own.max(of_most) * WAITS_BEFORE_HEDGE <= now.saturating_sub(began).as_secs_f64()
     }
@@ -193,6 +200,10 @@ impl Placement {
             candidate.silent_since = now;
         }
         candidate.pace = Some((pace, now));
+        candidate.is_pace_fresh = true;
+        if self.candidates.iter().all(|it| it.in_flight == 0) {
+            self.candidates.iter_mut().for_each(|it| it.is_pace_fresh = false);
+        }
         self.note_busy(now);
     }
 
@@ -298,14 +309,15 @@ mod tests {
         assert!(placement.choose(9, &[], |_| true, later).contains(&ServerId(0)));
     }
 
-    /// Has each of 25 servers answer one write, in so many milliseconds as `took` says.
-    fn after_answers(took: impl Fn(u16) -> u64) -> Placement {
+    /// Has each of 25 servers answer one write, in so many milliseconds as `took` says. The last has another.
+    fn after_answers(took: impl Fn(u16) -> u64) -> (Placement, Ticket) {
         let mut placement = Placement::new(&Cluster { parity: 2, ..cluster(25, 1) }, 0, 1);
-        for server in 0..25 {
-            let ticket = placement.started(ServerId(server), START);
-            placement.ended(ticket, true, Duration::from_millis(took(server)));
+        let tickets = Vec::from_iter((0..25).map(|it| placement.started(ServerId(it), START)));
+        let other = placement.started(ServerId(24), START);
+        for ticket in tickets {
+            placement.ended(ticket, true, Duration::from_millis(took(ticket.server.0)));
         }
-        placement
+        (placement, other)
     }
 
     /// How many stripes of five groups each server gets.
@@ -323,28 +335,36 @@ mod tests {
     #[test]
     fn busy_servers_get_stripes_by_their_speed_and_idle_ones_get_equal_shares() {
         let now = Duration::from_millis(200);
-        let busy = shares(after_answers(|server| if server < 10 { 180 } else { 100 }), now);
+        let busy = shares(after_answers(|server| if server < 10 { 180 } else { 100 }).0, now);
         assert!(busy[..10].iter().all(|share| *share <= 3), "{busy:?}");
-        assert!(busy[10..].iter().all(|share| *share >= 4), "{busy:?}");
-        let idle = shares(after_answers(|server| if server < 10 { 2 } else { 1 }), now);
-        assert!(idle.iter().all(|share| (3..=4).contains(share)), "{idle:?}");
+        assert!(busy[10..24].iter().all(|share| *share >= 4), "{busy:?}");
+        let idle = shares(after_answers(|server| if server < 10 { 2 } else { 1 }).0, now);
+        assert!(idle[..24].iter().all(|share| (3..=4).contains(share)), "{idle:?}");
+    }
+
+    #[test]
+    fn small_differences_are_forgotten_once_the_writer_has_been_idle() {
+        let now = Duration::from_millis(200);
+        let (mut placement, last) = after_answers(|server| if server < 10 { 180 } else { 100 });
+        placement.ended(last, true, now);
+        let shares = shares(placement, now);
+        assert!(shares.iter().all(|share| (3..=4).contains(share)), "{shares:?}");
+        assert!(shares[..10].contains(&4), "{shares:?}");
     }
 
     #[test]
     fn a_server_that_has_stopped_answering_gets_no_more() {
-        let mut placement = after_answers(|_| 100);
-        placement.started(ServerId(3), Duration::from_millis(100));
-        assert_eq!(shares(placement, Duration::from_millis(700))[3], 0);
+        assert_eq!(shares(after_answers(|_| 100).0, Duration::from_millis(700))[24], 0);
     }
 
     #[test]
     fn no_server_has_time_for_a_hedge_while_most_have_long_queues() {
-        let (mut placement, at) = (after_answers(|_| 100), Duration::from_millis);
-        assert!(placement.has_time(ServerId(24), at(100), at(500)));
+        let (mut placement, at) = (after_answers(|_| 100).0, Duration::from_millis);
+        assert!(placement.has_time(ServerId(23), at(100), at(500)));
         for server in (0..18).cycle().take(18 * 4) {
             placement.started(ServerId(server), at(500));
         }
-        assert!(!placement.has_time(ServerId(24), at(100), at(500)));
+        assert!(!placement.has_time(ServerId(23), at(100), at(500)));
     }
 
     #[test]
