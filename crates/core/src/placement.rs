@@ -25,6 +25,8 @@ const SPARE_SERVERS: usize = 9;
 const MOST_HALVINGS: f64 = 64.0;
 /// The seconds by which paces differ for no reason. Servers that are hardly busy then count as equal, and fill evenly.
 const PACE_NOISE: f64 = 0.005;
+/// A pace is believed once it rests on so many writes. A short save ends sooner, and spreads its stripes evenly.
+const SAMPLES_TO_BELIEVE: u32 = 8;
 /// Expected waits are compared in steps, of which the usual pace has so many.
 const STEPS_IN_PACE: f64 = 4.0;
 /// A stripe is copied to a server once it has waited this many times as long as the copy is expected to.
@@ -43,8 +45,8 @@ struct Candidate {
     pace: Option<(f64, Duration)>,
     /// Since when it has had writes in flight, and has answered none.
     silent_since: Duration,
-    /// Whether its pace has been learned since the writer was last idle. An older one is of queues that are gone.
-    is_pace_fresh: bool,
+    /// How many of its writes have ended since the writer was last idle. Older ones met queues that are gone.
+    samples: u32,
 }
 
 impl Candidate {
@@ -54,17 +56,21 @@ impl Candidate {
         Some(pace * 0.5f64.powf(halvings.min(MOST_HALVINGS)))
     }
 
+    fn is_pace_believed(&self) -> bool {
+        self.samples >= SAMPLES_TO_BELIEVE
+    }
+
     /// The seconds that one more write is expected to take, among servers of the `usual` pace.
     fn wait(&self, usual: f64, now: Duration) -> f64 {
-        let pace = match self.pace(now) {
-            Some(pace) if self.is_pace_fresh => pace,
-            // What is old tells only of a server that is far slower than the others.
-            Some(pace) if pace > 2.0 * usual => usual * (pace / usual.max(1e-6) / 2.0).powi(2),
-            _ => usual,
-        };
+        let (pace, writes) = (self.pace(now).unwrap_or(usual), f64::from(self.in_flight + 1));
+        if !self.is_pace_believed() {
+            // Differences of less than twice may be noise, and are left to the queue lengths to sort out.
+            let slowness = (pace / usual.max(1e-6) / 2.0).max(1.0).powi(2);
+            return (writes * slowness).floor() * (usual + PACE_NOISE);
+        }
         let silence = now.saturating_sub(self.silent_since).as_secs_f64();
         let overdue = if self.in_flight > 0 { (silence - pace).max(0.0) } else { 0.0 };
-        f64::from(self.in_flight + 1) * (pace + PACE_NOISE) + overdue
+        writes * (pace + PACE_NOISE) + overdue
     }
 }
 
@@ -168,7 +174,7 @@ impl Placement {
     /// Whether `server` has time for a second copy of a stripe whose group `began` then. One that has none of
     /// this writer's stripes may have many of others', so it is taken to be no quicker than most.
     pub fn has_time(&self, server: ServerId, began: Duration, now: Duration) -> bool {
-        let known = || self.candidates.iter().filter(|it| it.is_pace_fresh);
+        let known = || self.candidates.iter().filter(|it| it.is_pace_believed());
         let usual = median(known().filter_map(|it| it.pace(now)));
         let of_most = median(known().map(|it| it.wait(usual, now)));
         let own = known().find(|it| it.id == server).map_or(0.0, |it| it.wait(usual, now));
@@ -200,9 +206,9 @@ impl Placement {
             candidate.silent_since = now;
         }
         candidate.pace = Some((pace, now));
-        candidate.is_pace_fresh = true;
+        candidate.samples = candidate.samples.saturating_add(1);
         if self.candidates.iter().all(|it| it.in_flight == 0) {
-            self.candidates.iter_mut().for_each(|it| it.is_pace_fresh = false);
+            self.candidates.iter_mut().for_each(|it| it.samples = 0);
         }
         self.note_busy(now);
     }
@@ -309,13 +315,13 @@ mod tests {
         assert!(placement.choose(9, &[], |_| true, later).contains(&ServerId(0)));
     }
 
-    /// Has each of 25 servers answer one write, in so many milliseconds as `took` says. The last has another.
+    /// Has each of 25 servers answer enough writes, in so many milliseconds as `took` says. The last has one more.
     fn after_answers(took: impl Fn(u16) -> u64) -> (Placement, Ticket) {
         let mut placement = Placement::new(&Cluster { parity: 2, ..cluster(25, 1) }, 0, 1);
-        let tickets = Vec::from_iter((0..25).map(|it| placement.started(ServerId(it), START)));
         let other = placement.started(ServerId(24), START);
-        for ticket in tickets {
-            placement.ended(ticket, true, Duration::from_millis(took(ticket.server.0)));
+        for server in (0..25).cycle().take(25 * SAMPLES_TO_BELIEVE as usize) {
+            let ticket = Ticket { queued: 1, ..placement.started(ServerId(server), START) };
+            placement.ended(ticket, true, Duration::from_millis(took(server)));
         }
         (placement, other)
     }
