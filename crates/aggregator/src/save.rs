@@ -19,6 +19,8 @@ struct CellFeed {
     /// Limits the bytes that are being pulled from a cell's only node, while other tasks wait for windows. If
     /// that node is slow, they then still have half of those.
     pulls: Budget,
+    /// The room that all its windows so far have taken.
+    used: usize,
 }
 
 impl Feed for CellFeed {
@@ -29,7 +31,15 @@ impl Feed for CellFeed {
             true => Some(self.pulls.reserve(bytes).await),
             false => self.pulls.try_reserve(bytes),
         };
-        let (window, room) = self.walker.with_room(window).await;
+        let (memory, room) = (&self.walker.resources.memory, self.walker.room_for(&window));
+        self.used += room;
+        // A window that is pulled whole needs no room in transit, and so may have that room itself. The first
+        // ones do not: the more are placed at once, the more go to servers that have yet to prove slow.
+        let is_under_way = self.used > memory.plan.windows;
+        let room = match is_under_way && self.walker.whole_parcel(&window).is_some() {
+            true => memory.lend(room).await,
+            false => memory.windows.reserve(room).await,
+        };
         let walker = self.walker.clone();
         let extents = window.extents.clone();
         let take = async move {
@@ -60,7 +70,8 @@ pub async fn save(
     // An eighth of all room is for parity.
     let half = resources.memory.plan.for_bytes() * 7 / 16;
     let pulls = Budget::new(if has_one_other_node { half } else { usize::MAX });
-    let feed = CellFeed { walker: walker.clone(), walk: walker.walk(Overlaps::Refuse), pulls };
+    let feed =
+        CellFeed { walker: walker.clone(), walk: walker.walk(Overlaps::Refuse), pulls, used: 0 };
     let mut done = saving.run(feed).await?;
     add(&mut done, walker.done());
     Ok(done)

@@ -94,10 +94,9 @@ impl Walker {
         &self,
         walk: &mut Walk,
     ) -> Result<Option<(Window, Permit)>, AggregatorError> {
-        match self.next_layout(walk).await? {
-            Some(window) => Ok(Some(self.with_room(window).await)),
-            None => Ok(None),
-        }
+        let Some(window) = self.next_layout(walk).await? else { return Ok(None) };
+        let room = self.resources.memory.windows.reserve(self.room_for(&window)).await;
+        Ok(Some((window, room)))
     }
 
     /// Where the bytes of the next window are.
@@ -119,19 +118,12 @@ impl Walker {
         }
     }
 
-    /// Reserves memory for the window, for its description, and for its parity.
-    pub async fn with_room(&self, window: Window) -> (Window, Permit) {
+    /// The memory for a window, for its description, and for its parity.
+    pub fn room_for(&self, window: &Window) -> usize {
         let (length, cluster) = (window.extents.bytes() as usize, &self.resources.cluster);
         let stripe = Buffer::footprint(length.div_ceil(cluster.width_with(self.parity)));
         let parity = if self.is_load { 0 } else { stripe * usize::from(self.parity) };
-        let room = Buffer::footprint(length) + parity + window.footprint();
-        let memory = &self.resources.memory;
-        // A window that is pulled whole needs no room in transit, and so may have that room itself.
-        let permit = match !self.is_load && self.whole_parcel(&window).is_some() {
-            true => memory.lend(room).await,
-            false => memory.windows.reserve(room).await,
-        };
-        (window, permit)
+        Buffer::footprint(length) + parity + window.footprint()
     }
 
     async fn list(
