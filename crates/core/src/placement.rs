@@ -25,8 +25,9 @@ const SPARE_SERVERS: usize = 9;
 const MOST_HALVINGS: f64 = 64.0;
 /// The seconds by which paces differ for no reason. Servers that are hardly busy then count as equal, and fill evenly.
 const PACE_NOISE: f64 = 0.005;
-/// A pace is believed once it rests on so many writes. A short save ends sooner, and spreads its stripes evenly.
-const SAMPLES_TO_BELIEVE: u32 = 8;
+/// Paces are believed once so many groups have been written without a break. A short save ends sooner, and
+/// spreads its stripes evenly.
+const GROUPS_TO_BELIEVE: usize = 12;
 /// Expected waits are compared in steps, of which the usual pace has so many.
 const STEPS_IN_PACE: f64 = 4.0;
 /// A stripe is copied to a server once it has waited this many times as long as the copy is expected to.
@@ -45,8 +46,8 @@ struct Candidate {
     pace: Option<(f64, Duration)>,
     /// Since when it has had writes in flight, and has answered none.
     silent_since: Duration,
-    /// How many of its writes have ended since the writer was last idle. Older ones met queues that are gone.
-    samples: u32,
+    /// Whether its pace is of the queues that there are now, and rests on enough writes.
+    is_pace_believed: bool,
 }
 
 impl Candidate {
@@ -56,14 +57,10 @@ impl Candidate {
         Some(pace * 0.5f64.powf(halvings.min(MOST_HALVINGS)))
     }
 
-    fn is_pace_believed(&self) -> bool {
-        self.samples >= SAMPLES_TO_BELIEVE
-    }
-
     /// The seconds that one more write is expected to take, among servers of the `usual` pace.
     fn wait(&self, usual: f64, now: Duration) -> f64 {
         let (pace, writes) = (self.pace(now).unwrap_or(usual), f64::from(self.in_flight + 1));
-        if !self.is_pace_believed() {
+        if !self.is_pace_believed {
             // Differences of less than twice may be noise, and are left to the queue lengths to sort out.
             let slowness = (pace / usual.max(1e-6) / 2.0).max(1.0).powi(2);
             return (writes * slowness).floor() * (usual + PACE_NOISE);
@@ -96,6 +93,10 @@ pub struct Placement {
     /// In this writer's order of preference.
     candidates: Vec<Candidate>,
     neighbourhood: usize,
+    /// The stripes in a group.
+    group: usize,
+    /// How many writes have ended since none was in flight.
+    ended_since_idle: usize,
     /// The only failure domain that has writes in flight, if there is just one, and since when.
     sole_busy: Option<(ServerId, Duration)>,
     /// The failure domain that was last found late, and when.
@@ -121,6 +122,8 @@ impl Placement {
         let group = cluster.width() + usize::from(cluster.parity);
         Self {
             candidates: candidates.collect(),
+            group,
+            ended_since_idle: 0,
             sole_busy: None,
             late: None,
             neighbourhood: (group + group.min(SPARE_SERVERS))
@@ -174,7 +177,7 @@ impl Placement {
     /// Whether `server` has time for a second copy of a stripe whose group `began` then. One that has none of
     /// this writer's stripes may have many of others', so it is taken to be no quicker than most.
     pub fn has_time(&self, server: ServerId, began: Duration, now: Duration) -> bool {
-        let known = || self.candidates.iter().filter(|it| it.is_pace_believed());
+        let known = || self.candidates.iter().filter(|it| it.is_pace_believed);
         let usual = median(known().filter_map(|it| it.pace(now)));
         let of_most = median(known().map(|it| it.wait(usual, now)));
         let own = known().find(|it| it.id == server).map_or(0.0, |it| it.wait(usual, now));
@@ -197,6 +200,8 @@ impl Placement {
 
     /// The write was answered, or was abandoned, in which case it would have taken longer still.
     pub fn ended(&mut self, ticket: Ticket, answered: bool, now: Duration) {
+        self.ended_since_idle += 1;
+        let is_under_way = self.ended_since_idle >= GROUPS_TO_BELIEVE * self.group;
         let Some(candidate) = self.find(ticket.server) else { return };
         candidate.in_flight -= 1;
         let sample = now.saturating_sub(ticket.since).as_secs_f64() / f64::from(ticket.queued);
@@ -206,9 +211,10 @@ impl Placement {
             candidate.silent_since = now;
         }
         candidate.pace = Some((pace, now));
-        candidate.samples = candidate.samples.saturating_add(1);
+        candidate.is_pace_believed = is_under_way;
         if self.candidates.iter().all(|it| it.in_flight == 0) {
-            self.candidates.iter_mut().for_each(|it| it.samples = 0);
+            self.ended_since_idle = 0;
+            self.candidates.iter_mut().for_each(|it| it.is_pace_believed = false);
         }
         self.note_busy(now);
     }
@@ -319,7 +325,7 @@ mod tests {
     fn after_answers(took: impl Fn(u16) -> u64) -> (Placement, Ticket) {
         let mut placement = Placement::new(&Cluster { parity: 2, ..cluster(25, 1) }, 0, 1);
         let other = placement.started(ServerId(24), START);
-        for server in (0..25).cycle().take(25 * SAMPLES_TO_BELIEVE as usize) {
+        for server in (0..25).cycle().take(25 * GROUPS_TO_BELIEVE) {
             let ticket = Ticket { queued: 1, ..placement.started(ServerId(server), START) };
             placement.ended(ticket, true, Duration::from_millis(took(server)));
         }
