@@ -35,4 +35,25 @@ NAdam's `mu_product` beside bfloat16, which the load undoes.
 
 **`Partial` is refused.** Its sum needs the process group, and rounds.
 
+## Beside dcp
+
+`bench/yardsticks/pytorch.py DIR --layers 4`, three times on an idle machine of 32 cores, with the `quick` build and PyTorch 2.13 for processors. 8 ranks save 2.5 GB in 108 tensors,
+and 6 restart. Each figure is one run's median of three, in seconds. dcp was best with 4 threads, and with a stager that keeps its copies.
+
+| | Sheaf | dcp | ratio | target |
+| --- | --- | --- | --- | --- |
+| in memory: save | 1.50, 0.26, 0.27 | 0.23, 0.25, 0.24 | 6.45, 1.02, 1.12 | 1, missed |
+| restart | 0.31, 0.30, 0.31 | 0.64, 0.64, 0.60 | 0.48, 0.47, 0.52 | 0.5, about met |
+| pause | 0.11, 0.10, 0.14 | 0.12, 0.13, 0.12 | 0.93, 0.80, 1.19 | 0.5, missed |
+| on ext4: save | 0.87, 1.55, 1.17 | 0.72, 0.78, 0.84 | 1.22, 1.98, 1.39 | 1, missed |
+| restart, cold | 0.65, 0.67, 0.68 | 0.94, 1.00, 1.06 | 0.68, 0.67, 0.64 | 0.5, missed |
+| pause | 0.13, 0.13, 0.12 | 0.12, 0.12, 0.14 | 1.05, 1.07, 0.84 | 0.5, missed |
+
+- The Python of `sheaf.torch` takes 8 ms of a call with 108 tensors. The rest is the library's.
+- Both pauses are one copy of the state, at about 21 GB/s. Sheaf copies with one thread a rank and dcp with four, so the memory may be the limit. Then only a save without a copy can halve it.
+  The first pause took 0.21 to 0.29 s, and once 1.39 s. The trial's peer had paused for a second because it had one process, and new memory each time.
+- On ext4 Sheaf's first save took 0.56, 0.70 and 0.83 s, which is no longer than dcp's. **Its second took 2.5 to 3.0 s in every run, and the cause is not known.**
+  That is the first save that expires a checkpoint, while dcp's old files are removed and synced outside its time. But with 0.5 GB, on a busy machine, saves that expired one were no more than a fifth slower.
+- The slow saves in memory were the first on a fresh machine, where Sheaf goes first and may have paid for untouched pages. That was not checked.
+
 **Not done.** A tensor on a device is copied by PyTorch and then again by the snapshot. Tied weights are stored twice. Each `PerRank` tensor is an array for each rank, which limits a job to 65,536 of them.
