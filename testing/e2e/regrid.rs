@@ -72,6 +72,21 @@ fn read_columns_a_transposed_grid_and_a_header(rig: Rig, once: u64) {
 }
 
 #[test]
+fn each_segment_is_read_by_the_node_that_wants_most_of_it() {
+    let rig = folder();
+    let writers = dealt(SIZE, WRITERS, RECORD);
+    let image = gather(&rig, &writers);
+    // Each node wants all but the first eighth of every record of one writer.
+    let mut readers = Layout::from_iter(writers.iter().rev().cloned());
+    readers.iter_mut().flatten().for_each(|it| {
+        it.offset += (RECORD / 8).min(SIZE - it.offset - it.length);
+    });
+    // A busy machine may have a task raced.
+    let report = restart(&rig, &image, &readers, ONCE + SIZE / 8);
+    assert!(report.traffic.exchange <= report.bytes / 3, "{report:?}");
+}
+
+#[test]
 fn a_reader_of_two_variables_does_not_read_what_lies_between() {
     read_two_variables(folder());
     read_two_variables(servers(0));

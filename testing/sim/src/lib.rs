@@ -144,6 +144,8 @@ pub enum Scenario {
     FolderRegrid,
     /// As `Regrid`, with separate aggregators.
     SeparateRegrid,
+    /// The link between two nodes is cut in a restart on another grid, which must not take much longer.
+    CutLink,
     /// A server is lost or crawls in the middle of a large save, which must not take much longer.
     LostServer,
     /// As `LostServer`, where every disk has a long queue.
@@ -417,6 +419,7 @@ pub fn simulate(
             cluster = world::plain_cluster(4, 2, 1, 4096)
         }
         _ if has_long_calls => cluster = scripted::long_calls::cluster(&rng),
+        Scenario::CutLink => cluster = scripted::cut_link::cluster(),
         Scenario::Crawling => cluster = scripted::crawling::cluster(&rng),
         Scenario::SilentNode => cluster = scripted::silent_node::cluster(&rng),
         _ => {}
@@ -437,8 +440,10 @@ pub fn simulate(
     let has_large_shares =
         has_long_calls || matches!(scenario, Scenario::Strands | Scenario::FolderStrands);
     world.has_large_shares.store(has_large_shares, Relaxed);
-    let has_many_nodes =
-        matches!(scenario, Scenario::Regrid | Scenario::FolderRegrid | Scenario::SeparateRegrid);
+    let has_many_nodes = matches!(
+        scenario,
+        Scenario::Regrid | Scenario::FolderRegrid | Scenario::SeparateRegrid | Scenario::CutLink
+    );
     world.has_many_nodes.store(has_many_nodes, Relaxed);
     let logger = |level| {
         let logger = tracing_subscriber::fmt().with_max_level(level).with_target(false);

@@ -140,6 +140,7 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::SilentNode => {
             return silent_node::play(world, host).await;
         }
+        Scenario::CutLink => return crate::scripted::cut_link::play(world).await,
         Scenario::Outages => return outages::play(world).await,
         Scenario::Reboot => return outages::reboot(world).await,
         Scenario::TwoDeaths => return outages::two_deaths(world).await,

@@ -1,9 +1,10 @@
-//! Restarts on other grids keep every promise when separate aggregators scatter them.
+//! Restarts on other grids keep every promise when separate aggregators scatter them, and go round a cut link.
 
 #[allow(dead_code, reason = "no bug is injected here")]
 mod common;
 
-use sheaf_sim::Scenario;
+use common::known::Failure;
+use sheaf_sim::{Promise, Scenario};
 
 const SEEDS: u64 = 1000;
 
@@ -14,4 +15,10 @@ fn every_promise_holds_when_separate_aggregators_scatter() {
         fault Cut, fault Kill, fault Pause, status Ok, status PeerLost, \
         injected at Step(RankCopying), injected at Step(WindowFilled)";
     common::holds(Scenario::SeparateRegrid, SEEDS, listed);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn one_cut_link_adds_five_seconds_at_most() {
+    common::holds_but_for(Scenario::CutLink, 100, Failure(Promise::Progress, "twice"));
 }

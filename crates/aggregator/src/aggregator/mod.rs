@@ -277,6 +277,7 @@ impl Aggregator {
             reader: self.resources.reader(request, self.others_have_tasks(nodes)),
             attempt: request.attempt,
             nodes: nodes.clone(),
+            patience: request.patience_with_nodes(),
             counter: counter.clone(),
             done: Mutex::default(),
         })

@@ -7,20 +7,22 @@
 //!
 //! A separate aggregator has a link to every node anyway, so its letters go straight.
 
+mod cuts;
 mod keeper;
 mod outbox;
 mod receiving;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sheaf_core::message::aggregator::AggregatorError;
 use sheaf_core::message::post::{Delivery, Letter, Reply};
 use sheaf_core::scatter::{Groups, KEEPERS, straight_peers};
-use sheaf_core::{AttemptId, Cluster, NodeId};
-use sheaf_net::Host;
+use sheaf_core::{AttemptId, Cluster, NodeId, timeouts};
+use sheaf_net::{Host, Watched};
 
 use self::outbox::{Leg, Outbox};
 pub use self::receiving::Office;
@@ -53,6 +55,9 @@ pub struct Post {
     /// The nodes to which large letters go straight. They stay the same, since each costs a link.
     partners: Mutex<BTreeSet<NodeId>>,
     detours: Mutex<Detours>,
+    /// The nodes to which the link is cut.
+    cuts: Watched<BTreeSet<NodeId>>,
+    link_silence: Duration,
 }
 
 /// What has been learnt in one call. No later letter waits again for what has failed.
@@ -115,6 +120,8 @@ impl Post {
             outbox: Outbox::default(),
             partners: Mutex::default(),
             detours: Mutex::default(),
+            cuts: Watched::default(),
+            link_silence: timeouts::link_silence(cluster),
         })
     }
 

@@ -59,7 +59,7 @@ pub enum Kind {
 impl Kind {
     pub fn of(content: &Content) -> Self {
         match content {
-            Content::List(..) => Self::List,
+            Content::List(..) | Content::Cut(_) => Self::List,
             Content::Offer(_) => Self::Offer,
             Content::Paint(..) | Content::Clear(_) => Self::Bytes,
         }
@@ -196,11 +196,20 @@ impl Post {
                 sender.closed().await;
             }
         };
+        let began = self.host.now();
         let answer = tokio::select! {
             biased;
             () = abandoned => return,
+            error = self.until_cut(way.next) => Err(error),
             answer = self.send_message(way, mail) => answer,
         };
+        // A link that was only reset fails at once, and is dialled again.
+        let has_waited = self.host.now().saturating_sub(began) >= self.link_silence / 2;
+        if has_waited
+            && matches!(answer, Err(AggregatorError::Unreachable(node, _)) if node == way.next)
+        {
+            self.notice_cut(way.attempt, way.next);
+        }
         let deliveries = match answer {
             Ok(deliveries) if deliveries.len() == senders.len() => deliveries,
             Ok(_) => vec![Err(wrong_reply(way.next)); senders.len()],

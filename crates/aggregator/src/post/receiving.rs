@@ -186,6 +186,10 @@ impl Post {
                 let page = self.page(attempt, offer.page).await;
                 Reply::Wanted(page.map(|page| page.0.answer(&offer)))
             }
+            Content::Cut(node) => {
+                self.note_cut(attempt, node);
+                Reply::Taken(0)
+            }
             Content::Paint(paint) => Reply::Taken(paint.marks.bytes()),
             Content::Clear(pass) => Reply::Taken(leader.clear(attempt, pass).await?),
         })

@@ -9,6 +9,7 @@ mod sending;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use sheaf_core::band::Band;
@@ -38,6 +39,8 @@ pub struct Scattering {
     pub reader: Arc<dyn SegmentReader>,
     pub attempt: AttemptId,
     pub nodes: Arc<Nodes>,
+    /// For how long letters are sent again while no way leads to their node.
+    pub patience: Duration,
     pub counter: ByteCounter,
     pub done: Mutex<Done>,
 }
@@ -199,6 +202,13 @@ impl Scattering {
     async fn ask(
         &self,
         offers: Vec<(u32, Offer)>,
+    ) -> Result<Vec<(NodeId, Wanted)>, AggregatorError> {
+        self.nodes.patiently(self.patience, || self.ask_keepers(&offers)).await
+    }
+
+    async fn ask_keepers(
+        &self,
+        offers: &[(u32, Offer)],
     ) -> Result<Vec<(NodeId, Wanted)>, AggregatorError> {
         let groups = Groups::of(self.nodes.count());
         let mut answers = vec![(NodeId(0), Wanted::default()); offers.len()];

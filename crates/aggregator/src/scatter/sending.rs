@@ -109,6 +109,10 @@ impl Scattering {
 
     /// Sends `mail`, and counts the bytes that ranks have taken.
     pub(super) async fn deliver(&self, mail: Vec<Mail>) -> Result<(), AggregatorError> {
+        self.nodes.patiently(self.patience, || self.deliver_once(mail.clone())).await
+    }
+
+    async fn deliver_once(&self, mail: Vec<Mail>) -> Result<(), AggregatorError> {
         let nodes: Vec<NodeId> = mail.iter().map(|mail| mail.letter.to).collect();
         let sent = self.post.send(self.attempt, mail).await?;
         let mut taken = 0u64;

@@ -101,9 +101,17 @@ impl File {
 
     /// The tasks of a read, which must fit in frames.
     fn read(&self, ranges: &[ByteRange]) -> Vec<PlannedTask> {
-        let tasks = Job(ranges.to_vec()).plan(async |planner, sketch| {
-            planner.load(sketch, self.size, self.image.clone(), Pass(1)).await.remove(0).tasks
+        let passes = Job(ranges.to_vec()).plan(async |planner, sketch| {
+            planner.load(sketch, self.size, self.image.clone(), Pass(1)).await
         });
+        let readers = Vec::from_iter((0..16).map(|it| (it, Some(sheaf_core::NodeId(it as u32)))));
+        let mut tasks = Vec::new();
+        for pass in passes {
+            tasks.extend(pass.tasks);
+            let Some(surveyed) = pass.surveyed else { continue };
+            tasks.extend(surveyed.surveys(Some(&[]), &readers));
+            tasks.extend(surveyed.tasks(&[], &readers));
+        }
         fit_in_frames(&tasks);
         tasks
     }

@@ -85,10 +85,12 @@ impl RunTask {
 
     /// For how long the task waits for a node that it cannot reach. Most tasks are small, and had better make way
     /// for others. But one in strands is all that a node has, and one that fails in a flat image has that copied.
+    /// One that scatters has tried other ways, and no other aggregator would fare better.
     pub fn patience_with_nodes(&self) -> Duration {
         let is_costly = match &*self.task {
             Task::Save(cell) => cell.in_strands || self.format == Format::Flat,
             Task::Load(cell) => cell.in_strands,
+            Task::Scatter(..) => true,
             _ => false,
         };
         if is_costly { self.patience } else { Duration::ZERO }

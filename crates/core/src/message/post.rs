@@ -44,6 +44,8 @@ pub enum Content {
     Paint(Paint),
     /// That every rank fill its pieces with zeros.
     Clear(Pass),
+    /// That the node do without its link to this one, which has found that cut.
+    Cut(NodeId),
 }
 
 impl Content {
@@ -51,7 +53,7 @@ impl Content {
     pub fn bulk(&self) -> u64 {
         match self {
             Self::Paint(paint) => paint.length.into(),
-            Self::List(..) | Self::Offer(_) | Self::Clear(_) => 0,
+            Self::List(..) | Self::Offer(_) | Self::Clear(_) | Self::Cut(_) => 0,
         }
     }
 
@@ -61,7 +63,7 @@ impl Content {
             Self::List(_, limit) => *limit as usize,
             Self::Offer(offer) => offer.extents.count() + offer.limit as usize,
             Self::Paint(paint) => paint.marks.count(),
-            Self::Clear(_) => 0,
+            Self::Clear(_) | Self::Cut(_) => 0,
         }
     }
 }
@@ -130,7 +132,7 @@ pub enum Reply {
     Listed(Listing),
     /// To [`Content::Offer`]. It is an error if the keeper could not get every node's lists.
     Wanted(Result<Wanted, AggregatorError>),
-    /// To [`Content::Paint`] or [`Content::Clear`]: the ranks have taken so many bytes.
+    /// To any other: the ranks have taken so many bytes.
     Taken(u64),
 }
 

@@ -14,6 +14,8 @@ use crate::{ByteRange, Cluster, NodeId};
 /// Reading by ranges fetches less than a block of checksums from each segment, if there are this many
 /// times more at one offset than a node has straight peers.
 const SEGMENTS_PER_PEER: u64 = 8;
+/// Relays spare so few nodes no link.
+const FEW_NODES: usize = 4;
 /// A page has at least one piece for every so many bytes of a stripe, since each page costs every node a
 /// letter or two.
 const STRIPE_PER_PIECE_AT_LEAST: u64 = 64;
@@ -42,7 +44,7 @@ pub fn suits(cluster: &Cluster, image: &Manifest, cells: &[(ByteRange, CellStats
     let repeated = |band: &Band| band.ranges().len().saturating_sub(1) * band.members().count();
     wanted > cluster.group_bytes()
         && image.layers.len() <= MAX_LAYERS
-        && is_finely_interleaved(cluster, image)
+        && (is_finely_interleaved(cluster, image) || has_many_readers(cluster, cells))
         && image.bands().map(repeated).sum::<usize>() <= MAX_REPEATED
 }
 
@@ -92,6 +94,12 @@ pub fn plan(
         paintings.extend(layers.filter_map(|it| Painting::of(cluster, it, &pages, bytes.take())));
     }
     Some(ScatterPlan { needs_clearing, paintings })
+}
+
+/// Whether a node that read one of the `cells` by ranges would dial more nodes than it has straight peers.
+fn has_many_readers(cluster: &Cluster, cells: &[(ByteRange, CellStats)]) -> bool {
+    let few = straight_peers(cluster).max(FEW_NODES);
+    cluster.aggregators_in_job && cells.iter().any(|(_, it)| it.nodes.iter().nth(few).is_some())
 }
 
 fn is_finely_interleaved(cluster: &Cluster, image: &Manifest) -> bool {

@@ -162,9 +162,11 @@ impl Painting {
             return portions;
         }
         let bytes = scale(segment.bytes, band.length_within(segment), segment.hull.len());
-        let count = (bytes / self.grain().max(self.group)).max(1);
-        let stats = CellStats { bytes: bytes / count, ..CellStats::default() };
-        equal_parts(rest, count).map(|range| (range, stats.clone())).collect()
+        let least = self.grain().max(self.group);
+        let count = ((bytes + least / 2) / least).max(1);
+        let stats = |part: ByteRange| CellStats { bytes: part.len(), ..CellStats::default() };
+        let sizes = equal_parts(ByteRange::at(0, bytes), count);
+        equal_parts(rest, count).zip(sizes.map(stats)).collect()
     }
 
     /// Cuts all the `lots` of one `reader` into tasks, of about `most` bytes at first.

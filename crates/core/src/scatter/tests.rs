@@ -303,7 +303,10 @@ fn many_writers_that_do_not_interleave_are_read_by_ranges() {
     let side_by_side = gathered(32).map_segments(|it| {
         segment(it.id.serial, ByteRange::at(u64::from(it.id.serial) * 2 * MIB, 2 * MIB), 2 * MIB)
     });
-    assert!(!suits(&job(16), &Manifest::of([vec![side_by_side]]), &cells(0..8, 800)));
+    let (image, mut cells) = (Manifest::of([vec![side_by_side]]), cells(0..8, 800));
+    assert!(!suits(&job(16), &image, &cells));
+    (0..17).for_each(|node| cells[3].1.nodes.merge(&crate::plan::NodeSet::of(NodeId(node))));
+    assert!(suits(&job(17), &image, &cells), "unless many nodes read one cell");
 }
 
 #[test]

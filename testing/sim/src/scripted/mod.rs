@@ -4,6 +4,7 @@
 pub mod backups;
 pub mod bearable;
 pub mod crawling;
+pub mod cut_link;
 pub mod dead_aggregators;
 pub mod disk_losses;
 pub mod inherited_rot;
