@@ -819,3 +819,5 @@ The tasks of `slurm/rig.py` now meet at a fresh place in each launch. No check h
 | `a_read_fills_every_piece_however_they_overlap` | it bounded a vector that is gone | it bounds the table's places by the same 24 bytes a piece |
 | the tests of blocks and maps in `core/arrays/` | they get a block's rows from `pieces()` | the same assertions |
 | the simulator's drawn jobs | half of their calls give the same bytes by a map | the same checks |
+
+`every_task_fits_in_a_frame_…` took the tasks of a read's first pass, which now come after its surveys. It takes those of every pass, and the surveys too.
