@@ -1,8 +1,9 @@
 #!/usr/bin/python3
 """Row 72: on servers an export holds its checkpoint from start to end, so a job that saves meanwhile does not fail it.
 
-The export has its hold, and is delayed before it lists or reads any data, while another saves twice. It then fails, since it lists the checkpoint's
-extents by number. Beside a job that saves all the time and keeps one, that fails nearly every export. With CONTROL=1 the job saves once.
+The export has its hold, and is delayed before it lists or reads any data, while another saves twice. It then fails, since it
+lists the checkpoint's extents by number. Beside a job that saves all the time and keeps one, that fails nearly every export. With
+CONTROL=1 the job saves once.
 """
 import os
 import subprocess

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Rows 19 and 83: servers that are restarted one at a time fail no call.
 
-Ten servers have the room that docs/deploy.md asks for. While the end of a save is written and read back, one server is away for 5 s and returns with all its
-data, and then another. With CONTROL=1 only one is.
+Ten servers have the room that docs/deploy.md asks for. While the end of a save is written and read back, one server is away for 5
+s and returns with all its data, and then another. With CONTROL=1 only one is.
 """
 import time
 
