@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::list::List;
 use super::pattern::{Laid, Laps};
 use super::{Extents, Pattern, Repeat};
-use crate::codec::Malformed;
+use crate::codec::{Malformed, at_most};
 use crate::digest::Digest;
 use crate::{ByteRange, MAX_FILE_SIZE};
 
@@ -17,12 +17,16 @@ pub type PackedRepeat = [u64; 6];
 
 /// A repeat takes about as much of a message as this many ranges.
 const RANGES_A_REPEAT: u64 = 4;
+/// The most repeats or patterns in a list that is sent. No entry, window or batch has more.
+const MAX_SENT: usize = 1 << 18;
 
 /// One of a series of lists that share their patterns.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Packed {
     /// Those that no earlier list has had. They take the next numbers.
+    #[serde(deserialize_with = "at_most::<MAX_SENT, _, _>")]
     patterns: Vec<Pattern>,
+    #[serde(deserialize_with = "at_most::<MAX_SENT, _, _>")]
     repeats: Vec<PackedRepeat>,
     rest: List,
 }
@@ -150,7 +154,6 @@ impl Serialize for Extents {
 
 impl<'de> Deserialize<'de> for Extents {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (patterns, repeats, rest) = Deserialize::deserialize(deserializer)?;
-        Packed { patterns, repeats, rest }.unpack(&mut Vec::new()).map_err(serde::de::Error::custom)
+        Packed::deserialize(deserializer)?.unpack(&mut Vec::new()).map_err(serde::de::Error::custom)
     }
 }

@@ -136,3 +136,9 @@ fn repeats_that_overlap_or_leave_the_file_are_malformed() {
         assert!(!decode(&[repeat], &[]), "{repeat:?}");
     }
 }
+
+#[test]
+fn a_message_with_a_flood_of_repeats_is_refused() {
+    let of = |count| decode::<Packed>(&encode(&(0u8, vec![[0u64; 6]; count], 0u8))).is_ok();
+    assert!(of(1 << 18) && !of((1 << 18) + 1));
+}
