@@ -80,6 +80,9 @@ in_both_formats! {
         a_diff_names_the_first_differing_cell_and_the_largest_difference,
         a_digest_depends_only_on_the_cells,
         ranks_share_an_export_an_import_and_a_verification;
+    history:
+        a_slow_save_and_a_failed_one_are_shown_after_their_checkpoints_have_gone,
+        the_loss_of_a_rank_is_recorded_by_a_job_that_never_leaves;
     netcdf:
         every_format_goes_in_and_comes_out_as_ncdump_shows_it,
         ranks_share_a_file_whose_cells_lie_at_odd_offsets;

@@ -86,7 +86,7 @@ fn commands_fail_with_another_clusters_key() {
 #[test]
 fn every_command_has_help_with_an_example() {
     let all = "up down server aggregator catalog run status ls rm export import verify init \
-               copy diff digest";
+               copy diff digest check";
     let help = |command: &str| succeeds(&mut sheaf(SCRATCH.as_ref(), &format!("{command} --help")));
     for command in all.split(' ') {
         mentions(&help(""), &[&format!("\n  {command} ")]);

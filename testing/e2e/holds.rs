@@ -50,6 +50,24 @@ fn names(rig: &Rig) -> String {
 }
 
 #[test]
+fn an_export_that_is_killed_outright_leaves_no_draft() {
+    let rig = Rig::folder_keeping(Format::Segments, 2);
+    rig.save_whole("f", 1, MIB);
+    let hang = "#include <unistd.h>\nint fsync(int file) { return pause(); }";
+    fs::write(rig.dir().join("hang.c"), hang).unwrap();
+    shell(&rig, "cc -shared -fPIC hang.c -o hang.so; mkdir out");
+    let mut export =
+        rig.sheaf("export f out/f").env("LD_PRELOAD", rig.dir().join("hang.so")).spawn().unwrap();
+    let drafts = || files_under(&rig.dir().join("out"));
+    eventually("it has written", || {
+        drafts().iter().any(|it| fs::read(it).unwrap().iter().any(|byte| *byte != 0))
+    });
+    export.kill().unwrap();
+    export.wait().unwrap();
+    eventually("the draft has gone", || drafts().is_empty());
+}
+
+#[test]
 #[cfg_attr(not(debug_assertions), ignore = "only a debug build has traps")]
 fn a_checkpoint_that_expires_is_read_to_its_end_and_goes_with_its_last_reader() {
     in_both_formats(|format| {

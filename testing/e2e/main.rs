@@ -33,6 +33,7 @@ mod full_disk;
 mod gathering;
 mod going_back;
 mod golden;
+mod history;
 mod holds;
 mod hung_disks;
 mod hung_folder;

@@ -25,6 +25,7 @@ use crate::output::Output;
 use crate::replacement::Replacement;
 use crate::shared::{Crew, CrewOption, Named, Part, Region, Source, scan};
 use crate::show::Size;
+use crate::undertaker::Undertaker;
 use crate::{array_list, export_signals};
 
 /// Write a checkpoint as a netCDF file, or as an ordinary one
@@ -127,7 +128,7 @@ impl Args {
         let (size, ranges) =
             plan.as_ref().map_or((whole[0].end, &whole[..]), |it| (it.size, &it.sources));
         let is_alone = crew.size() == 1;
-        let mut draft = crew.on_first("Exporting", || {
+        let draft = crew.on_first("Exporting", || {
             refuse_stored_name(&self.out, store)?;
             let draft = Replacement::of(&self.out)?;
             let out = match is_alone {
@@ -137,13 +138,13 @@ impl Args {
             let too_large = || format!("its file system cannot have a file of {}", Size(size));
             out.set_length(size).with_context(too_large)?;
             plan.iter().try_for_each(|plan| out.write_at(0, &plan.header))?;
-            Ok((draft, out))
+            Ok((Undertaker::of(draft.draft_path()), draft, out))
         })?;
         let path = crew
-            .lead("Exporting", || Ok(draft.as_ref().map(|it| OsString::from(it.0.draft_path()))))?;
-        let (draft, out) = match draft.take() {
-            Some((draft, out)) => (Some(draft), out),
-            None => (None, open_draft(path.unwrap_or_default().as_ref())?),
+            .lead("Exporting", || Ok(draft.as_ref().map(|it| OsString::from(it.1.draft_path()))))?;
+        let (_undertaker, draft, out) = match draft {
+            Some((undertaker, draft, out)) => (Some(undertaker), Some(draft), out),
+            None => (None, None, open_draft(path.unwrap_or_default().as_ref())?),
         };
 
         let regions = Vec::from_iter(

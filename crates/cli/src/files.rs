@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
@@ -16,6 +15,7 @@ use sheaf_fs::Signpost;
 use sheaf_local::CommandClient;
 use sheaf_local::options::LocationOption;
 
+use crate::history;
 use crate::output::Output;
 use crate::show::{self, Size};
 
@@ -25,11 +25,16 @@ pub fn file_name(name: &str) -> Result<FileName, SheafError> {
 
 /// List files, their checkpoints, and the arrays in those
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  sheaf ls\n  sheaf ls ocean --json")]
+#[command(
+    after_help = "Examples:\n  sheaf ls\n  sheaf ls ocean --json\n  sheaf ls ocean --history"
+)]
 pub struct ListArgs {
     /// Only this file, and where the time of each save went
     #[arg(value_parser = file_name)]
     file: Option<FileName>,
+    /// Show its recent saves and loads instead, also those that have failed or expired
+    #[arg(long, requires = "file")]
+    history: bool,
     #[command(flatten)]
     location: LocationOption,
     #[command(flatten)]
@@ -39,6 +44,9 @@ pub struct ListArgs {
 impl ListArgs {
     pub fn run(self) -> Result<()> {
         let client = self.location.connect()?;
+        if let Some(name) = self.file.as_ref().filter(|_| self.history) {
+            return history::print(&client, &client.stored_name(name)?, &self.output);
+        }
         let files = match &self.file {
             Some(name) => {
                 let name = client.stored_name(name)?;
@@ -177,39 +185,13 @@ impl ListedCheckpoint {
 }
 
 impl ListedFile {
-    /// Where the time of each save went, what had to be done again, who was slowest, and who was waited for.
+    /// The report of each save.
     fn reports(&self) -> String {
         let row = |ListedCheckpoint { number, report, .. }: &ListedCheckpoint| {
-            let seconds = |phase: Duration| format!("{:.2} s", phase.as_secs_f64());
-            let slowest = |(node, rate): &(String, u64)| format!("{node}, at {}/s", Size(*rate));
-            let for_rank = |(rank, waited)| format!("rank {rank}, {}", seconds(waited));
-            let for_server = |(server, waited)| format!("server {server}, {}", seconds(waited));
-            let for_file = |(path, waited): &(String, _)| format!("{path}, {}", seconds(*waited));
-            let late = report.late_server.map(for_server);
-            [
-                number.to_string(),
-                show::cell(report.last_rank.map(for_rank)),
-                seconds(report.phases.plan),
-                seconds(report.phases.transfer),
-                seconds(report.phases.sync),
-                report.revoked.to_string(),
-                report.rebuilt.to_string(),
-                show::cell(report.slowest.as_ref().map(slowest)),
-                show::cell(late.or(report.late_file.as_ref().map(for_file))),
-            ]
+            [number.to_string()].into_iter().chain(history::report_cells(report)).collect()
         };
-        let heading = [
-            "CHECKPOINT",
-            "WAITED FOR",
-            "PLAN",
-            "TRANSFER",
-            "SYNC",
-            "REVOKED",
-            "REBUILT",
-            "SLOWEST",
-            "LATE",
-        ];
-        show::table(heading, self.checkpoints.iter().map(row))
+        let heading = ["CHECKPOINT"].into_iter().chain(history::REPORT_HEADING);
+        show::wide_table(heading, self.checkpoints.iter().map(row))
     }
 }
 

@@ -6,6 +6,7 @@
 mod accept;
 mod array_list;
 mod cells;
+mod check;
 mod copy;
 mod demo;
 mod diff;
@@ -18,6 +19,7 @@ mod export_turn;
 mod files;
 mod format;
 mod help;
+mod history;
 mod import;
 mod init;
 mod logging;
@@ -36,6 +38,7 @@ mod show;
 mod status;
 mod sys;
 mod top;
+mod undertaker;
 mod up;
 mod verify;
 
@@ -102,6 +105,7 @@ enum Command {
     Copy(copy::Args),
     Diff(diff::Args),
     Digest(digest::Args),
+    Check(check::Args),
     Mount(mount::Args),
     Bench(Box<sheaf_bench::Args>),
     Chaos(sheaf_chaos::Args),
@@ -141,6 +145,7 @@ impl Command {
             Self::Copy(args) => args.run(),
             Self::Diff(args) => args.run(),
             Self::Digest(args) => args.run(),
+            Self::Check(args) => args.run(),
             Self::Mount(args) => args.run(),
             Self::Bench(args) => sheaf_bench::run(*args),
             Self::Chaos(args) => sheaf_chaos::run(args),

@@ -34,7 +34,15 @@ pub fn table<const N: usize>(
     heading: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> String {
-    let mut table = Table::new();
+    wide_table(heading, rows.into_iter().map(Vec::from))
+}
+
+/// As [`table`], for columns that come from several places.
+pub fn wide_table<'a>(
+    heading: impl IntoIterator<Item = &'a str>,
+    rows: impl IntoIterator<Item = Vec<String>>,
+) -> String {
+    let (mut table, heading) = (Table::new(), Vec::from_iter(heading));
     table.load_preset(comfy_table::presets::NOTHING).set_header(heading).add_rows(rows);
     table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
     table.trim_fmt()

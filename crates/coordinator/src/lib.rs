@@ -51,8 +51,8 @@ mod tree;
 
 pub use client::{
     AsideSurvey, Departure, Draft, DraftAccess, DraftChange, DraftSegment, DraftTicket, Enrolment,
-    FolderHold, HoldTicket, OpenCheckpoint, RecoveryReport, Share, StoreClient, VerifyReport,
-    Vouching,
+    FolderHold, HoldTicket, OpenCheckpoint, Recorder, RecoveryReport, Share, StoreClient,
+    VerifyReport, Vouching,
 };
 pub use context::Context;
 pub use coordinator::Coordinator;

@@ -76,8 +76,6 @@ pub struct FolderOptions {
     pub keep_every: Option<NonZero<u64>>,
     /// The user's own `DIR/FILE` that is being imported, and so may be replaced while it has this stamp.
     pub adopts: Option<Stamp>,
-    /// Whether the job is one rank that only reads, and must leave the folder as it is.
-    pub only_looks: bool,
     /// Whether `SHEAF_ENCRYPT` is off, so that bytes cross the network in the clear.
     pub trusts_network: bool,
 }

@@ -36,6 +36,7 @@ pub mod message;
 pub mod numbers;
 pub mod open_file;
 pub mod overlap;
+pub mod past_calls;
 pub mod placement;
 pub mod plan;
 pub mod provisional;

@@ -48,6 +48,7 @@ mod flat;
 mod flat_rights;
 mod former_images;
 mod hints;
+mod history;
 mod holds;
 mod image;
 mod image_move;

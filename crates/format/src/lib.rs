@@ -19,6 +19,7 @@
 //! | `Y` | one of those, with a checksum | [`checked`] |
 //! | `K` | the mark of a checkpoint in a folder | `catalog` |
 //! | `N` | the description of a checkpoint in a folder | [`folder`] |
+//! | `Q` | a list of past calls | `past_calls` |
 //! | `S`, `T`, `C` | a server's stamp, an object's trailer, and its copy of the catalog | [`server`] |
 
 mod arrays;
@@ -33,6 +34,7 @@ mod image;
 mod index;
 mod metadata;
 mod outcome;
+mod past_calls;
 pub mod server;
 
 use prost::Message;

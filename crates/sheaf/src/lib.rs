@@ -41,6 +41,7 @@ mod member;
 mod memory;
 mod pace;
 mod paging;
+mod past_calls;
 mod permits;
 mod pinned;
 mod settings;

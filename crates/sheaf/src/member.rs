@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use sheaf_catalog::Recollection;
-use sheaf_coordinator::Context;
+use sheaf_coordinator::{Context, Recorder};
 use sheaf_core::digest::Digest;
 use sheaf_core::layout::Layout;
 use sheaf_core::memory::{NoMemory, try_vec};
@@ -31,6 +31,7 @@ use crate::leader_names::LeaderNames;
 use crate::loan::{Lender, copy_overlaps};
 use crate::log::warn_of_short_lease;
 use crate::paging::{Pages, receive_outcome};
+use crate::past_calls::record_of;
 use crate::voter::Voter;
 use crate::worker::Worker;
 use crate::{CallArguments, RankMemory, Settings, Source};
@@ -75,6 +76,8 @@ pub struct Member {
     last_pieces: Option<LastPieces>,
     /// The node's leader, if it runs in this process.
     leader: Option<RunningLeader>,
+    /// What adds its calls to the store's history, if it does that for its job of so many ranks.
+    recorder: Option<(Recorder, u32)>,
 }
 
 impl Member {
@@ -114,6 +117,7 @@ impl Member {
             offered: None,
             last_pieces: None,
             leader,
+            recorder: None,
         };
         let ticket = member.context.host.random();
         let mistake = mistake.or_else(|| settings.differ_from_leaders(&file_settings));
@@ -134,6 +138,11 @@ impl Member {
                 Err(error)
             }
         }
+    }
+
+    /// Has this rank record the saves and loads of its job, which has so many `ranks`.
+    pub(crate) fn record_calls(&mut self, ranks: u32) {
+        self.recorder = Some((Recorder::new(&self.context), ranks));
     }
 
     /// This rank's part in polls. Take it once.
@@ -158,6 +167,25 @@ impl Member {
 
     /// Makes a collective call on the bytes of `source` that `layout` places in the file.
     pub async fn call_on(
+        &mut self,
+        arguments: CallArguments<'_>,
+        layout: Layout<'_>,
+        source: Arc<dyn Source>,
+    ) -> Outcome {
+        let (began, call) = (self.context.host.now(), self.next_attempt().call);
+        let outcome = self.carry_out(arguments, layout, source).await;
+        if let Some((recorder, ranks)) = &self.recorder {
+            let host = &self.context.host;
+            let took = host.now().saturating_sub(began);
+            if let Some(record) = record_of(arguments, (call, &outcome), *ranks, host.date(), took)
+            {
+                Box::pin(recorder.note(record)).await;
+            }
+        }
+        outcome
+    }
+
+    async fn carry_out(
         &mut self,
         arguments: CallArguments<'_>,
         layout: Layout<'_>,
@@ -338,6 +366,7 @@ impl Member {
 
     /// Leaves the job. If other ranks go on to make a call, it fails with [`Status::PeerLost`].
     pub async fn leave(mut self) {
+        OptionFuture::from(self.recorder.as_ref().map(|(recorder, _)| recorder.finish())).await;
         let leader = self.leader.take();
         // This may take longer than the rest is given, and the job would end with a checkpoint too many.
         OptionFuture::from(leader.as_ref().map(|leader| leader.context.finish_expiries())).await;

@@ -9,6 +9,7 @@
 //! | `head`, `log/<index>` | the [log of changes](sheaf_core::catalog_log) | its nonces |
 //! | `claim` | a log entry, of a caller whose change keeps losing to others | |
 //! | `duty` | [`MaintenanceOwner`] | |
+//! | `history/<list>` | [past calls](sheaf_core::past_calls) | |
 //!
 //! A method that returns [`CatalogError`] tries once. The others wait, logging why, until the
 //! catalog has answered: a missing answer never becomes an outcome. An answer counts only once the
@@ -22,6 +23,7 @@ mod damage;
 mod draft;
 mod feed;
 mod files;
+mod history;
 mod numbers;
 mod outcomes;
 mod own_attempts;

@@ -76,12 +76,27 @@ impl CrewOption {
         elsewhere: Option<&Path>,
         work: impl FnOnce(&mut Crew) -> Result<T>,
     ) -> Result<T> {
+        Crew::run(self.settings(location), elsewhere, work)
+    }
+
+    /// Who this rank is, in a job at `location`.
+    pub fn settings(&self, location: Location) -> Settings {
         let launched = Settings::launched_at(location.clone());
-        let settings = match launched.filter(|_| !self.alone) {
+        match launched.filter(|_| !self.alone) {
             // The launch may go on to run a model, whose job has the launch's own name.
             Some(settings) => Settings { job: format!("{}/command", settings.job), ..settings },
             None => Settings::new(location, &fresh_job_name(), Rank(0), 1),
-        };
+        }
+    }
+}
+
+impl Crew {
+    /// As [`CrewOption::run`], for a rank that has these `settings`.
+    pub fn run<T>(
+        settings: Settings,
+        elsewhere: Option<&Path>,
+        work: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
         let mut crew =
             Crew { settings, job: None, scratch: None, shares_error: false, is_lost: false };
         if crew.size() > 1 {
@@ -91,9 +106,7 @@ impl CrewOption {
         let result = crew.agree(result);
         crew.end(result)
     }
-}
 
-impl Crew {
     fn join(&mut self, elsewhere: Option<&Path>) -> Result<()> {
         let refusal = match Job::join_with(&self.settings) {
             Ok(job) => {
@@ -149,6 +162,10 @@ impl Crew {
             fs::remove_dir_all(scratch).ok();
         }
         result.and_then(|done| Ok(left.map(|()| done)?))
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.settings
     }
 
     pub fn rank(&self) -> u32 {

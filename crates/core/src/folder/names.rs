@@ -37,6 +37,7 @@
 //! | `drafts/DRAFT/TICKET` | where a draft lies, which only its job's user can read |
 //! | `reads/` | which checkpoints in `SHEAF_FROM` a job has read through MPI-IO |
 //! | `damaged/` | the checkpoints in which rot was met by somebody who could not write there |
+//! | `history-USER-N` | the reports of that user's recent calls, on some of the files |
 //! | `reserve/` | room for recording outcomes when the file system is full |
 
 use std::fmt;
@@ -61,6 +62,8 @@ pub const DRAFTS_DIR: &str = ".sheaf/drafts";
 pub const READS_DIR: &str = ".sheaf/reads";
 /// The directory of the notes of rot whose writers could not put them in the checkpoint's directory.
 pub const DAMAGED_DIR: &str = ".sheaf/damaged";
+/// What the paths of the lists of past calls start with.
+pub const HISTORY_PREFIX: &str = ".sheaf/history-";
 /// The directory of the files that only take up room.
 pub const RESERVE_DIR: &str = ".sheaf/reserve";
 /// No real directory. Paths under it stand for the folder that `SHEAF_FROM` names.

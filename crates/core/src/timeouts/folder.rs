@@ -10,6 +10,14 @@ pub const FOLDER_TURN: Duration = Duration::from_secs(2);
 /// that one. A holder does a few small syncs.
 pub const EXPORT_TURN: Duration = Duration::from_secs(5);
 
+/// For how long a job gathers the reports of its calls, before it adds them to the store's history.
+pub const HISTORY_DELAY: Duration = Duration::from_secs(2);
+
+/// How long a call that has failed waits for that, and a job that leaves.
+pub const HISTORY_AFTER_FAILURE: Duration = Duration::from_millis(200);
+/// See [`HISTORY_AFTER_FAILURE`].
+pub const HISTORY_AT_LEAVING: Duration = Duration::from_secs(1);
+
 /// How long a command's hold on a checkpoint lasts without a renewal.
 pub const FOLDER_HOLD: Duration = Duration::from_secs(60);
 

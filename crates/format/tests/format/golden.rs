@@ -389,6 +389,7 @@ fn every_golden_file_is_read_and_written_as_it_always_was() {
     golden.check("file", samples::file());
     golden.check("file-with-metadata", samples::described_file());
     golden.check("job", Rendezvous { run: RunId(u64::MAX - 1), address: "n0:7000".into() });
+    golden.check("past-calls", samples::past_calls());
     golden.check("duty", MaintenanceOwner { server: ServerId(300), renewals: 1 << 33 });
     golden.check_log();
     golden.check_runs();

@@ -166,6 +166,20 @@ pub fn report() -> Report {
     }
 }
 
+pub fn past_calls() -> sheaf_core::past_calls::PastCalls {
+    let call = |is_save, outcome| sheaf_core::past_calls::PastCall {
+        file: sheaf_core::FileName::new("run/ocean").unwrap(),
+        time: 1 << 31,
+        is_save,
+        checkpoint: Checkpoint(60),
+        ranks: 8192,
+        took: Duration::from_millis(1500),
+        decision: (Call(7), outcome),
+    };
+    let failure = Err(sheaf_core::Status::Corrupt.because("it is damaged"));
+    sheaf_core::past_calls::PastCalls(vec![call(true, Ok(report())), call(false, failure)])
+}
+
 pub fn kept(number: u64) -> KeptCheckpoint {
     KeptCheckpoint {
         number: Checkpoint(number),

@@ -48,6 +48,6 @@ pub use signals::{GuestStderr, block_signals};
 pub use site::Site;
 pub use socket::traffic;
 pub use stacks::{prepare_for, stack_size, thread_builder};
-pub use unmapped::is_unmapped;
+pub use unmapped::{is_unmapped, user};
 pub(crate) use usage::memory_figure;
 pub use usage::processor_time;

@@ -37,6 +37,11 @@ impl Drop for OwnName {
     }
 }
 
+/// The user as whom this process makes files.
+pub fn user() -> u32 {
+    nix::unistd::geteuid().as_raw()
+}
+
 /// Whether the user or the group `id` of a file may stand for anybody.
 pub fn is_unmapped(id: u32) -> bool {
     let all = u32::MAX.to_string();

@@ -89,8 +89,11 @@ impl Job {
         };
         let scope = site.scope();
         let spare = SpareMemory::default();
-        let member =
+        let mut member =
             spare.free_during(|| block_on(&runtime, Member::join(context, settings, &scope)))?;
+        if settings.rank == Rank(0) {
+            member.record_calls(settings.size);
+        }
         Ok(Self {
             background: Background::default(),
             voter: member.voter(),

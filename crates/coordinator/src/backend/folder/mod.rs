@@ -182,10 +182,6 @@ impl Backend for InFolder {
         run: RunId,
         is_alone: bool,
     ) -> Result<(), SheafError> {
-        if context.cluster.folder.is_some_and(|options| options.only_looks) {
-            self.only_look(run);
-            return Ok(());
-        }
         let started = self.folder.start_run(run, is_alone).await;
         let mut state = self.state.lock();
         match &started {
