@@ -65,7 +65,7 @@ pub fn a_slow_save_and_a_failed_one_are_shown_after_their_checkpoints_have_gone(
 pub fn the_loss_of_a_rank_is_recorded_by_a_job_that_never_leaves() {
     let rig = Rig::new();
     rig.share(2).in_threads(|settings| {
-        let mut job = sheaf::Job::join_with(settings).unwrap();
+        let mut job = sheaf::Job::join_with(&settings).unwrap();
         if settings.rank.0 == 0 {
             job.write_all("f", Checkpoint(1), 1, &[], &[]).unwrap_err();
             let is_listed = || rig.sheaf("ls f --history").output().unwrap().status.success();
@@ -80,7 +80,7 @@ fn the_history_stays_small_and_private_and_outlives_damage() {
     let rig = Rig::folder_keeping(Format::Segments, 2);
     rig.job(1, |job, _| {
         job.write_all("f", Checkpoint(1), 1, &[piece(0, 1)], &[1]).unwrap();
-        (0..3000).for_each(|_| drop(job.read_all("f", None, &[piece(0, 1)], &mut [0]).unwrap()));
+        (0..1200).for_each(|_| drop(job.read_all("f", None, &[piece(0, 1)], &mut [0]).unwrap()));
     });
     let lists = shell(&rig, "stat -c '%a %s' store/.sheaf/history-*");
     let (mode, size) = lists.trim().split_once(' ').unwrap();

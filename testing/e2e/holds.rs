@@ -53,7 +53,8 @@ fn names(rig: &Rig) -> String {
 fn an_export_that_is_killed_outright_leaves_no_draft() {
     let rig = Rig::folder_keeping(Format::Segments, 2);
     rig.save_whole("f", 1, MIB);
-    let hang = "#include <unistd.h>\nint fsync(int file) { return pause(); }";
+    let hang = "#include <sys/stat.h>\n#include <unistd.h>\n\
+                int fsync(int file) { struct stat it; fstat(file, &it); return S_ISREG(it.st_mode) ? pause() : 0; }";
     fs::write(rig.dir().join("hang.c"), hang).unwrap();
     shell(&rig, "cc -shared -fPIC hang.c -o hang.so; mkdir out");
     let mut export =

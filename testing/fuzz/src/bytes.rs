@@ -124,6 +124,7 @@ fn stored<T: Stored + PartialEq>(body: &[u8]) {
 }
 
 const STORED: &[fn(&[u8])] = &[
+    stored::<sheaf_core::past_calls::PastCalls>,
     stored::<Manifest>,
     stored::<Vec<Entry>>,
     stored::<sheaf_core::arrays::Contents>,
