@@ -45,3 +45,20 @@ BLAKE3 of an array's bytes could be checked with `b3sum`, and its tree can be sh
 A sum of seeded XXH3 over blocks of 4 KiB, in which zeros add nothing, skips holes and merges in a tally.
 
 A diff counts attributes, since a model's time is often one. `--ignore-attributes` is for runs that record their dates.
+
+## Who shares a command
+
+The first rule was that all tasks of a launch share it. A tester showed what that broke: a script that verifies in rank 0 alone waited for ten minutes, and so did a model under the MPI-IO layer
+that called `system`. The next had a script's tasks call a roll for 10 s, and go on alone if that failed, and told a model from a script by its libraries. It worked,
+but cost such a script 10 s, and rested on a guess. Now only what the launcher itself has started is shared. The price is that under `time`, or a script without `exec`, every task does all the work.
+
+## The history
+
+| option | why not, or why |
+| --- | --- |
+| a list in each `FILE.sheaf` | a first save that fails has no such directory, `sheaf rm` takes it, and a load would change it |
+| a list for each file, in `.sheaf/` or the catalog | with dated names the lists grow for ever |
+| **16 lists of 64 KiB, by a hash of the name** | bounded whatever the names are. The kind of call that has most loses its oldest, so reads do not push out saves |
+
+Rank 0 writes it, and not the coordinator, because only a rank learns of a lost run's outcome. The simulator's ranks do not record. A write within each call would have added a sync to every save,
+so calls are gathered for 2 s. A failure waits 0.2 s for its record, since programs exit on one. Closes through MPI-IO are not recorded, and show only while their checkpoints are kept.

@@ -80,6 +80,23 @@ pub fn a_copy_keeps_its_number_and_arrays_and_is_pinned() {
 }
 
 #[test]
+fn a_copy_does_not_pass_a_fill_value_off_as_saved_cells() {
+    let [rig, archive] = [2; 2].map(|keep| Rig::folder_keeping(Format::Segments, keep));
+    let save = |rig: &Rig, number, fill: i64| {
+        let mut metadata = Metadata::default();
+        metadata.array_mut("t").attribute("_FillValue", fill);
+        let first = Block::whole("t", Element::Int8, Order::C, &[4]).part(&[0], &[1]);
+        let views = [View::new(&first, &[1_i8])];
+        agreed(rig.job(1, |job, _| job.save_with("f", Checkpoint(number), &views, &metadata)))
+    };
+    save(&rig, 1, -9).unwrap();
+    succeeds(&mut rig.launched(2, &format!("copy f --to {}", path_of(&archive))));
+    mentions(&refused(save(&archive, 2, -5), sheaf::Status::Invalid), &["_FillValue", "a copy"]);
+    save(&archive, 2, -9).unwrap();
+    succeeds(&mut rig.sheaf(&format!("diff f f --other {}", path_of(&archive))));
+}
+
+#[test]
 pub fn holes_are_neither_read_nor_copied_and_count_as_zeros() {
     let (rig, archive, size) = (Rig::new(), Rig::folder_keeping(Format::Segments, 2), 1 << 40);
     let layout =
@@ -213,12 +230,12 @@ pub fn ranks_share_an_export_an_import_and_a_verification() {
         serde_json::from_str(&succeeds(&mut rig.launched(3, "verify f --json"))).unwrap();
     assert_eq!(shared, rig.json("verify f"));
 
-    let different = format!("{SHEAF} export f out-$SHEAF_RANK");
-    mentions(
-        &fails(rig.sheaf("run -n 2 -- sh -c").arg(&different)),
-        &["other arguments", "--alone"],
-    );
-    succeeds(rig.sheaf("run -n 2 -- sh -c").arg(different + " --alone"));
+    // Tasks that have other arguments, or whose scripts start the command, each do all of it.
+    succeeds(rig.sheaf("run -n 2 -- sh -c").arg(format!("exec {SHEAF} export f out-$SHEAF_RANK")));
+    let only_one = format!("if [ $SHEAF_RANK = 1 ]; then {SHEAF} verify f; fi");
+    mentions(&succeeds(rig.sheaf("run -n 2 -- sh -c").arg(only_one)), &["intact"]);
+    let in_a_script = format!("true; exec {SHEAF} digest f");
+    assert_eq!(succeeds(rig.sheaf("run -n 3 -- sh -c").arg(in_a_script)).lines().count(), 1);
     shell(&rig, "cmp out out-0 && cmp out out-1");
 }
 
@@ -261,10 +278,19 @@ fn ranks_share_a_folder_that_they_cannot_write() {
 fn a_command_that_a_models_rank_starts_waits_for_no_other() {
     let rig = Rig::folder_keeping(Format::Segments, 2);
     rig.save_whole("f", 1, SIZE);
-    let model = format!(
-        "import ctypes, ctypes.util, os; ctypes.CDLL(ctypes.util.find_library('mpich'))\n\
-         exit(os.environ['SHEAF_RANK'] == '1' and os.system('{SHEAF} export f out') != 0)"
-    );
-    succeeds(rig.sheaf("run -n 2 -- python3 -c").arg(model).env("SHEAF_LATENESS", "5"));
-    assert!(rig.dir().join("out").exists());
+    let model = "#include <mpi.h>\n#include <stdlib.h>\n\
+                 int main(int count, char **words) { int is; MPI_Initialized(&is); return *getenv(\"SHEAF_RANK\") == '1' && system(words[1]); }";
+    fs::write(rig.dir().join("model.c"), model).unwrap();
+    shell(&rig, "mpicc.mpich model.c -o model");
+    // The MPI-IO layer brings MPI into the shell and the command too.
+    for preloaded in ["", "libmpich.so"] {
+        let mut launch = rig.sheaf("run -n 2 -- ./model");
+        let output = launch
+            .arg(format!("{SHEAF} export f out; true"))
+            .env("LD_PRELOAD", preloaded)
+            .output()
+            .unwrap();
+        assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+        fs::remove_file(rig.dir().join("out")).unwrap();
+    }
 }

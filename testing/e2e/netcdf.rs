@@ -21,7 +21,7 @@ fn restart(is_wide: bool) -> String {
 dimensions: time = UNLIMITED ; y = 2 ; x = 3 ;
 variables:
   byte a(time) ;
-  short b(time, y, x) ; b:_FillValue = -9s ; b:valid_range = 0s, 100s ;
+  short b(time, y, x) ; b:_FillValue = -9s ; b:actual_range = 1., 2. ; b:scale_factor = 0.5 ; b:valid_range = 0s, 100s ;
   char c(y, x) ;
   double d(time, x) ; d:scale = 0.25 ; d:units = "°C" ;
   float e(y, x) ; e:_FillValue = 1.e20f ; e:missing_value = 1.e20f ;

@@ -100,7 +100,7 @@ impl Job {
     pub fn demands(&self, cluster: &Cluster) -> Vec<Vec<u8>> {
         let file = FileName::new("scale").expect("the name is good");
         let (number, size, arrays) = (Checkpoint(1), self.size(), Default::default());
-        let intent = Intent::Save { file, number, size, inherit: true, arrays };
+        let intent = Intent::Save { file, number, size, inherit: true, arrays, copied: None };
         let merge = |a: CallSummary, b| a.merge(b).expect("the ranks agree");
         let places = self.places();
         let of_node = |node| {

@@ -71,6 +71,8 @@ fn pinning_all(location: Location) -> Location {
 
 fn copy<'a>(crew: &mut Crew, source: &'a Source, target: &CommandClient) -> Result<Copied<'a>> {
     let (file, number, size) = (source.file.as_str(), source.kept.number, source.kept.size);
+    // The copy will be its file's newest, and pass for whole.
+    crew.on_first("Copying", || source.check_settled())?;
     let share = crew.share(size);
     let pieces = crew.work("Copying", |progress| {
         let (mut pieces, mut from) = (PieceList::default(), share.start);
@@ -82,11 +84,12 @@ fn copy<'a>(crew: &mut Crew, source: &'a Source, target: &CommandClient) -> Resu
         }
         Ok(pieces)
     })?;
+    let cells = &crew.work("Copying", |_| source.cells_of_a_copy())?;
     let arguments = match &source.arrays {
         none if *none == Contents::default() => {
             CallArguments::Save { file, number, size, inherit: false }
         }
-        arrays => CallArguments::ReplaceArrays { file, number, arrays },
+        arrays => CallArguments::CopyArrays { file, number, arrays, cells },
     };
     let report =
         Feed::save(crew, "Copying", arguments, pieces, |wanted, into| source.read(wanted, into))?;

@@ -118,8 +118,9 @@ impl<'a> RunningCall<'a> {
         let mut summary = summary?;
         (self.attempt.report.bytes, self.attempt.report.pieces) = (summary.bytes, summary.pieces);
         match summary.intent.clone() {
-            Intent::Save { file, number, size, inherit, arrays } => {
-                let unheld = Unheld::of_pieces(&arrays);
+            Intent::Save { file, number, size, inherit, arrays, copied } => {
+                let mut unheld = Unheld::of_pieces(&arrays);
+                unheld.copied = copied;
                 let new = NewCheckpoint { file, number, size, inherit, arrays, unheld };
                 self.save_and_commit(summary, new).await
             }

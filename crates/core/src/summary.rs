@@ -31,6 +31,8 @@ pub enum Intent {
         inherit: bool,
         /// The arrays that it consists of. They inherit only from a checkpoint of the same arrays.
         arrays: Contents,
+        /// What earlier saves have done about their cells, if it is the copy of a checkpoint.
+        copied: Option<Box<crate::fills::CellHistory>>,
     },
     /// Save a checkpoint of the arrays in the summary's inventory.
     SaveArrays {
@@ -101,6 +103,7 @@ impl fmt::Display for Request {
 checked! {
     /// The file is no larger than any can be.
     intent: Intent => !matches!(intent, Self::Save { size, .. } if *size > MAX_FILE_SIZE)
+        && !matches!(intent, Self::Save { copied: Some(cells), .. } if !cells.is_sound())
 }
 
 impl fmt::Display for Intent {

@@ -18,6 +18,8 @@ const LIKE_CELLS: [&str; 7] = [
     "valid_range",
 ];
 
+const PACKING: [&str; 2] = ["add_offset", "scale_factor"];
+
 /// The `attributes` of `owner`, which is an array whose cells are such an `element`, or else the whole file.
 pub fn to_netcdf(
     owner: &str,
@@ -25,6 +27,10 @@ pub fn to_netcdf(
     attributes: &Attributes,
     left_out: &mut LeftOut,
 ) -> Result<Vec<Attribute>> {
+    // Real numbers beside packed integers are in the units that those stand for.
+    let is_packed = PACKING.iter().any(|name| attributes.get(name).is_some())
+        && !matches!(element, Some(Element::Float32 | Element::Float64));
+    let is_real = |value: &Value| matches!(value, Value::Reals(_));
     let mut converted = Vec::new();
     for (name, value) in attributes.iter() {
         let full_name = format!("{owner}:{name}");
@@ -37,7 +43,7 @@ pub fn to_netcdf(
                 let why = || format!("is {value}, which is no value of {element}");
                 (element, cell_of(element, value).ok_or_else(|| unfit(&full_name, why()))?)
             }
-            Some(element) if LIKE_CELLS.contains(&name) => {
+            Some(element) if LIKE_CELLS.contains(&name) && !(is_packed && is_real(value)) => {
                 as_cells(element, value).map_or_else(|| as_it_is(value), |cells| (element, cells))
             }
             _ => as_it_is(value),

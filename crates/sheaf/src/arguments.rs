@@ -50,6 +50,18 @@ pub enum CallArguments<'a> {
         /// The arrays.
         arrays: &'a Contents,
     },
+    /// As [`Self::ReplaceArrays`], for the bytes of another checkpoint.
+    #[doc(hidden)]
+    CopyArrays {
+        /// The file.
+        file: &'a str,
+        /// The checkpoint's number.
+        number: Checkpoint,
+        /// The arrays.
+        arrays: &'a Contents,
+        /// Which of their cells no save has held.
+        cells: &'a sheaf_core::fills::CellHistory,
+    },
     /// Find a checkpoint, and read none of it.
     Find {
         /// The file.
@@ -100,6 +112,7 @@ impl CallArguments<'_> {
             Self::Save { number, .. }
             | Self::SaveArrays { number, .. }
             | Self::ReplaceArrays { number, .. }
+            | Self::CopyArrays { number, .. }
                 if number == Checkpoint(0) || is_negative(number) =>
             {
                 Err(out_of_range(number))
@@ -109,7 +122,7 @@ impl CallArguments<'_> {
             }
             Self::Save { file, number, size, inherit } => {
                 let (file, arrays) = (FileName::new(file)?, Contents::default());
-                Ok(Intent::Save { file, number, size, inherit, arrays })
+                Ok(Intent::Save { file, number, size, inherit, arrays, copied: None })
             }
             Self::SaveArrays { file, number, .. } => {
                 Ok(Intent::SaveArrays { file: FileName::new(file)?, number })
@@ -120,6 +133,15 @@ impl CallArguments<'_> {
                 size: arrays.file_size(),
                 inherit: false,
                 arrays: arrays.clone(),
+                copied: None,
+            }),
+            Self::CopyArrays { file, number, arrays, cells } => Ok(Intent::Save {
+                file: FileName::new(file)?,
+                number,
+                size: arrays.file_size(),
+                inherit: false,
+                arrays: arrays.clone(),
+                copied: Some(Box::new(cells.clone())),
             }),
             Self::Load { file, number } | Self::Find { file, number } => {
                 let only_finds = matches!(self, Self::Find { .. });

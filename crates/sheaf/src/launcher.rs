@@ -42,11 +42,11 @@ impl<'a> JobLauncher<'a> {
             && !["SHEAF_JOB", "SHEAF_RANK", "SHEAF_SIZE"].iter().any(|name| self.is_set(name))
     }
 
-    /// Whether the rank is a program that has started this process, as a model does with `system`.
-    pub fn is_child_of_a_rank(&self) -> bool {
+    /// Whether the launcher's task is a script or a program that has started this process.
+    pub fn is_child_of_a_task(&self) -> bool {
         let mut names = self.known.iter().flat_map(|it| it.rank).chain(&["SHEAF_RANK"]);
         let setting = names.find_map(|name| Some(format!("{name}={}", (self.variable)(name)?)));
-        setting.is_some_and(|setting| ancestors::has_program_with(&setting))
+        setting.is_some_and(|setting| ancestors::is_inherited(&setting))
     }
 
     pub fn rank(&self) -> Result<Rank, SheafError> {

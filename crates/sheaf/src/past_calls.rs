@@ -18,6 +18,7 @@ pub fn record_of(
     let (file, number, is_save) = match arguments {
         CallArguments::Save { file, number, .. }
         | CallArguments::SaveArrays { file, number, .. }
+        | CallArguments::CopyArrays { file, number, .. }
         | CallArguments::ReplaceArrays { file, number, .. } => (file, Some(number), true),
         CallArguments::Load { file, number } | CallArguments::Find { file, number } => {
             (file, number, false)

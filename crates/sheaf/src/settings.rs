@@ -188,7 +188,8 @@ impl Settings {
     }
 
     /// As [`Self::from_env`], for a job at `location`, whichever store the environment names. There are
-    /// none unless this process is itself one of several ranks.
+    /// none unless this very process is one of a launcher's several tasks. A script or a model may start
+    /// one in only some of them.
     #[doc(hidden)]
     pub fn launched_at(location: Location) -> Option<Self> {
         let variable = |name: &str| match name {
@@ -197,8 +198,8 @@ impl Settings {
             _ => environment(name),
         };
         let settings = Self::from_variables(&variable).ok().filter(|it| it.size > 1)?;
-        let is_a_rank = !JobLauncher::detect(&variable).is_child_of_a_rank();
-        is_a_rank.then_some(Self { location, ..settings })
+        let is_a_task = !JobLauncher::detect(&variable).is_child_of_a_task();
+        is_a_task.then_some(Self { location, ..settings })
     }
 
     /// With the variables that say neither where checkpoints are, nor who the rank is.

@@ -66,6 +66,7 @@ fn demand(choices: &mut Choices) -> Option<CallSummary> {
         size: 8000,
         inherit: true,
         arrays: Default::default(),
+        copied: None,
     };
     // A long sketch is what makes a merge thin it out.
     let point = (choices.edge(), choices.edge());

@@ -459,7 +459,7 @@ fn intent_on_draft(plan: &Plan) -> Option<Intent> {
     Some(match plan.verb {
         Verb::Save { number, inherit } => {
             let (size, arrays) = (plan.file.size(plan.size), Default::default());
-            Intent::Save { file, number, size, inherit, arrays }
+            Intent::Save { file, number, size, inherit, arrays, copied: None }
         }
         Verb::Load(number) => Intent::Load { file, number, saved_by: None, only_finds: false },
     })
@@ -481,5 +481,6 @@ fn intent_with_array(plan: &Plan) -> Option<Intent> {
         size: plan.file.size(plan.size),
         inherit,
         arrays: Contents::new([array]).ok()?.with_metadata(metadata).ok()?,
+        copied: None,
     })
 }

@@ -148,7 +148,7 @@ impl Args {
         settings.location = store_at(&scratch, Format::Segments)?;
         settings.lateness = settings.lateness.min(LATENESS);
         watch.begin("the join");
-        let checked = Crew::run(settings, None, |crew| {
+        let work = |crew: &mut Crew| {
             let checked = check(crew, &watch, &dir, &scratch)?;
             crew.print(&self.output, &checked, &checked)?;
             let failed = checked.findings.iter().filter(|it| it.verdict == Verdict::Failed);
@@ -160,7 +160,8 @@ impl Args {
                 failed.join(", and of ")
             );
             Ok(())
-        });
+        };
+        let checked = Crew::of(settings, None).and_then(|crew| crew.carry_out(work));
         watch.begin("clearing up");
         // A node that does not share the folder has a directory of its own.
         if undertaker.is_some()

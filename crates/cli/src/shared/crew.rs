@@ -10,7 +10,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 use std::{fs, thread};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sheaf::{Job, Location, Settings};
@@ -76,35 +76,42 @@ impl CrewOption {
         elsewhere: Option<&Path>,
         work: impl FnOnce(&mut Crew) -> Result<T>,
     ) -> Result<T> {
-        Crew::run(self.settings(location), elsewhere, work)
+        let advice = "the ranks of a launch share one command, unless it has --alone";
+        let crew = Crew::of(self.settings(location.clone()), elsewhere).context(advice)?;
+        let alone = || Crew::of(alone_at(location), None);
+        crew.if_agreed()?.map_or_else(alone, Ok)?.carry_out(work)
     }
 
     /// Who this rank is, in a job at `location`.
     pub fn settings(&self, location: Location) -> Settings {
-        let launched = Settings::launched_at(location.clone());
-        match launched.filter(|_| !self.alone) {
+        match Settings::launched_at(location.clone()).filter(|_| !self.alone) {
             // The launch may go on to run a model, whose job has the launch's own name.
             Some(settings) => Settings { job: format!("{}/command", settings.job), ..settings },
-            None => Settings::new(location, &fresh_job_name(), Rank(0), 1),
+            None => alone_at(location),
         }
     }
 }
 
+fn alone_at(location: Location) -> Settings {
+    Settings::new(location, &fresh_job_name(), Rank(0), 1)
+}
+
 impl Crew {
-    /// As [`CrewOption::run`], for a rank that has these `settings`.
-    pub fn run<T>(
-        settings: Settings,
-        elsewhere: Option<&Path>,
-        work: impl FnOnce(&mut Self) -> Result<T>,
-    ) -> Result<T> {
+    /// Waits for the other ranks that the `settings` call for. See [`CrewOption::run`] for `elsewhere`.
+    pub fn of(settings: Settings, elsewhere: Option<&Path>) -> Result<Self> {
         let mut crew =
-            Crew { settings, job: None, scratch: None, shares_error: false, is_lost: false };
+            Self { settings, job: None, scratch: None, shares_error: false, is_lost: false };
         if crew.size() > 1 {
             crew.join(elsewhere)?;
         }
-        let result = crew.require_one_command().and_then(|()| work(&mut crew));
-        let result = crew.agree(result);
-        crew.end(result)
+        Ok(crew)
+    }
+
+    /// Has each rank do the `work`, and gives all one result.
+    pub fn carry_out<T>(mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let result = work(&mut self);
+        let result = self.agree(result);
+        self.end(result)
     }
 
     fn join(&mut self, elsewhere: Option<&Path>) -> Result<()> {
@@ -128,21 +135,20 @@ impl Crew {
         let nowhere = || {
             format!("the ranks can meet neither in the store ({refusal}) nor in {}", dir.display())
         };
-        self.job = Some(join().with_context(nowhere)?);
+        let joined = join().inspect_err(|_| _ = fs::remove_dir_all(&scratch));
+        self.job = Some(joined.with_context(nowhere)?);
         self.scratch = Some(scratch);
         Ok(())
     }
 
-    fn require_one_command(&mut self) -> Result<()> {
-        let own = Digest::of_items(std::env::args_os().skip(1)).short();
-        let first = self.lead("Starting", || Ok(own))?;
-        ensure!(
-            own == first,
-            "the ranks of a launch share one command, but rank {} has other arguments than rank 0. \
-             Add --alone if each is to run its own",
-            self.rank()
-        );
-        Ok(())
+    /// Ranks whose arguments differ have a command each, and share nothing.
+    fn if_agreed(mut self) -> Result<Option<Self>> {
+        let own = u64::from_le_bytes(Digest::of_items(std::env::args_os().skip(1)).short());
+        let ends = self.least(&[Some((own, own)), Some((!own, own))])?;
+        match ends.iter().flatten().all(|(_, found)| *found == own) {
+            true => Ok(Some(self)),
+            false => self.end(Ok(None)),
+        }
     }
 
     /// A launcher may end all ranks when the first fails, so none leaves before the error has been printed.

@@ -122,6 +122,16 @@ impl<'a> Source<'a> {
         Self { client, open, memory, file, kept, arrays: Contents::default() }
     }
 
+    /// See [`OpenCheckpoint::cells_of_a_copy`].
+    pub fn cells_of_a_copy(&self) -> Result<sheaf_core::fills::CellHistory> {
+        self.explained(self.client.runtime.block_on(self.open.cells_of_a_copy()))
+    }
+
+    /// See [`OpenCheckpoint::check_settled`].
+    pub fn check_settled(&self) -> Result<()> {
+        Ok(self.client.runtime.block_on(self.open.check_settled())?)
+    }
+
     /// Fills `into` with the `wanted` extents, back to back.
     pub fn read(&self, wanted: &Extents, into: &mut [u8]) -> Result<()> {
         self.explained(self.client.runtime.block_on(self.open.read_extents(

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use sheaf_core::arrays::Contents;
 use sheaf_core::extents::Extents;
+use sheaf_core::fills::{self, CellHistory};
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::retry::may_pass;
 use sheaf_core::{AttemptId, ByteRange, Checkpoint, FileName, SheafError, Status, timeouts};
@@ -411,6 +412,34 @@ impl OpenCheckpoint {
                 Err(error) => self.prepare_retry(&held, error, &mut retries).await?,
             }
         }
+    }
+
+    /// The history of cells that a copy has, which stores the fills as bytes.
+    pub async fn cells_of_a_copy(&self) -> Result<CellHistory, SheafError> {
+        let client = self.held().client.clone();
+        let mut retries = retries(&client.context);
+        let manifest = loop {
+            let held = self.held();
+            match held.reader.manifest(&held.checkpoint.root).await {
+                Ok(manifest) => break manifest,
+                Err(error) => self.prepare_retry(&held, error, &mut retries).await?,
+            }
+        };
+        let mut cells = manifest.cells.clone();
+        let painted = Vec::from_iter(cells.painted.iter().map(|fill| fill.range));
+        cells.painted.extend(fills::without(&manifest.fills, &painted));
+        cells.painted.sort_unstable_by_key(|fill| fill.range);
+        Ok(cells)
+    }
+
+    /// Fails if a restart would refuse it as its file's newest, because its save may be unfinished.
+    pub async fn check_settled(&self) -> Result<(), SheafError> {
+        let held = self.held();
+        let mut kept = held.checkpoint.clone();
+        if let Some(folder) = held.client.context.folder().filter(|_| kept.is_provisional()) {
+            kept.mark = folder.mark_of(&kept).await?.map(Box::new);
+        }
+        kept.check_settled(&held.file)
     }
 
     /// See [`StoreClient::open_beside`].

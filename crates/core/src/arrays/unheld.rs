@@ -24,6 +24,8 @@ pub struct Unheld {
     fills: Vec<Fill>,
     /// Whether every array is one of those that inherit nothing, or is replicated.
     pub inherits_nothing: bool,
+    /// The history that the image takes over, if it is a copy.
+    pub copied: Option<Box<CellHistory>>,
 }
 
 impl Unheld {
@@ -56,7 +58,7 @@ impl Unheld {
             }
         }
         let fills = fills_of(contents);
-        Self { arrays: contents.clone(), afresh, covered, fills, inherits_nothing }
+        Self { arrays: contents.clone(), afresh, covered, fills, inherits_nothing, copied: None }
     }
 
     /// What a save that has so many `bytes` of a file of this `size` inherits of the image `old`, and the
@@ -74,6 +76,9 @@ impl Unheld {
         let mut image = old.cut_to(file);
         if self.arrays.file_size() == 0 {
             return Ok((image, CellHistory::default()));
+        }
+        if let Some(cells) = &self.copied {
+            return Ok((image, (**cells).clone()));
         }
         if bytes >= size {
             return Ok((image, CellHistory { held: vec![file], painted: Vec::new() }));
@@ -105,7 +110,7 @@ impl Unheld {
         let found = arrays.find(|(array, start)| painted.range.start < start + array.bytes());
         let Some((array, _)) = found else { return Ok(()) };
         Err(Status::Invalid.because(format!(
-            "this save changes or omits the _FillValue of {array}. A flat file, or one that began from \
+            "this save changes or omits the _FillValue of {array}. A flat file, a copy, or one that began from \
              SHEAF_FROM, has the earlier one in the cells that no save has held, and cannot tell those \
              from the others. Give the earlier _FillValue again, or save every cell of the array once"
         )))

@@ -93,6 +93,8 @@ fn check_places(
             end = end.max(begin);
             continue;
         }
+        let is_aligned = begin.is_multiple_of(WORD);
+        ensure!(is_aligned, damaged(format!("{name} begins within a word")));
         ensure!(begin >= free, damaged(format!("{name} overlaps what comes before it")));
         free = begin.saturating_add(slice);
         if dataset.has_records(variable) {

@@ -249,6 +249,7 @@ impl Session {
             size,
             inherit: true,
             arrays: Default::default(),
+            copied: None,
         };
         self.call(member, &intent, batch, memory)
     }

@@ -20,21 +20,10 @@ pub fn predates(setting: &str, later: &str) -> bool {
     before.is_some_and(|all| all.iter().any(|item| item == setting))
 }
 
-/// Whether a process above this one has the same `setting`, and has loaded MPI or Sheaf. What this one has
-/// loaded too shows nothing, since it was preloaded.
-pub fn has_program_with(setting: &str) -> bool {
-    let maps_of = |pid: &str| fs::read_to_string(format!("/proc/{pid}/maps")).unwrap_or_default();
-    let own = maps_of("self");
-    let is_program = |pid: String| {
-        let maps = maps_of(&pid);
-        ["/libmpi", "/libsheaf.so", "/sheaf/_native"]
-            .iter()
-            .any(|it| maps.contains(it) && !own.contains(it))
-    };
-    let has_setting = |pid: &String| {
-        words_in(pid, "environ").is_some_and(|all| all.iter().any(|it| it == setting))
-    };
-    ancestors().take_while(has_setting).any(is_program)
+/// Whether the parent of this process has this `setting` too.
+pub fn is_inherited(setting: &str) -> bool {
+    let parents = parent_of("self").and_then(|pid| words_in(&pid, "environ"));
+    parents.is_some_and(|all| all.iter().any(|it| it == setting))
 }
 
 fn ancestors() -> impl Iterator<Item = String> {
