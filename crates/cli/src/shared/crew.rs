@@ -19,6 +19,7 @@ use sheaf_core::digest::Digest;
 use sheaf_core::tree::Tally;
 use sheaf_core::{ByteRange, Rank, SheafError, Status};
 use sheaf_local::fresh_job_name;
+use sheaf_net::ExtraBuffers;
 use sheaf_net::os::variables::{self, environment};
 
 use super::BLOCK;
@@ -34,6 +35,8 @@ const FAILURE: u32 = u32::MAX;
 /// Each thread has buffers, and a node may have a rank on each of its cores.
 const MOST_THREADS_ALONE: usize = 8;
 const MOST_THREADS_OF_A_RANK: usize = 4;
+/// Buffers that are kept for the next read. Mapping each anew would take longer than filling it.
+const BUFFERS_A_THREAD: usize = 12 << 20;
 
 #[derive(clap::Args)]
 pub struct CrewOption {
@@ -109,6 +112,7 @@ impl Crew {
 
     /// Has each rank do the `work`, and gives all one result.
     pub fn carry_out<T>(mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let _buffers = ExtraBuffers::of(self.threads() * BUFFERS_A_THREAD);
         let result = work(&mut self);
         let result = self.agree(result);
         self.end(result)
