@@ -76,17 +76,21 @@ pub fn the_loss_of_a_rank_is_recorded_by_a_job_that_never_leaves() {
 }
 
 #[test]
-fn the_history_stays_small_and_private_and_outlives_damage() {
+fn the_history_stays_small_names_no_file_and_outlives_damage() {
     let rig = Rig::folder_keeping(Format::Segments, 2);
     rig.job(1, |job, _| {
         job.write_all("f", Checkpoint(1), 1, &[piece(0, 1)], &[1]).unwrap();
         (0..1200).for_each(|_| drop(job.read_all("f", None, &[piece(0, 1)], &mut [0]).unwrap()));
     });
-    let lists = shell(&rig, "stat -c '%a %s' store/.sheaf/history-*");
-    let (mode, size) = lists.trim().split_once(' ').unwrap();
-    assert!(mode == "600" && size.parse::<u64>().unwrap() <= 64 << 10, "{lists}");
+    let size = shell(&rig, "cat store/.sheaf/history-* | wc -c");
+    assert!(size.trim().parse::<u64>().unwrap() <= 64 << 10, "{size}");
     let found = calls(&rig, "f");
     assert!(summary(&found[0]) == "save 1 by 1 Ok" && found.len() > 300, "{}", found.len());
+
+    rig.save_whole("secret", 1, 9);
+    rig.save("secret", 1, 9, &whole(9, 1)).unwrap_err();
+    mentions(calls(&rig, "secret")[1]["error"]["message"].as_str().unwrap(), &["secret"]);
+    shell(&rig, "! grep secret store/.sheaf/history-*");
 
     // A job was killed as it wrote the list, which has then rotted.
     shell(

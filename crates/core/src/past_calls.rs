@@ -15,6 +15,7 @@ pub const MAX_LIST_BYTES: usize = 64 << 10;
 /// A kind of call that has no more than so many in its list loses one only by age.
 const FEW: usize = 32;
 const MAX_MESSAGE: usize = 500;
+const PLACE_OF_NAME: &str = "\u{1}";
 
 /// One save or load, as its job's first rank saw it.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -45,6 +46,33 @@ impl PastCall {
         }
         self
     }
+
+    /// The same call, without the name of its file. Others can read a list, and may be kept from that name.
+    #[must_use]
+    pub fn anonymous(self) -> Self {
+        let (name, file) = (self.file.clone(), alias_of(&self.file));
+        Self { file, ..self }.replacing(name.as_str(), PLACE_OF_NAME)
+    }
+
+    /// The reverse of [`Self::anonymous`], if it is a call on `file`.
+    pub fn if_on(self, file: &FileName) -> Option<Self> {
+        let is_own = self.file == alias_of(file);
+        is_own.then(|| Self { file: file.clone(), ..self }.replacing(PLACE_OF_NAME, file.as_str()))
+    }
+
+    fn replacing(mut self, old: &str, new: &str) -> Self {
+        let text = match &mut self.decision.1 {
+            Ok(report) => report.late_file.as_mut().map(|(path, _)| path),
+            Err(error) => Some(&mut error.message),
+        };
+        text.into_iter().for_each(|text| *text = text.replace(old, new));
+        self
+    }
+}
+
+fn alias_of(file: &FileName) -> FileName {
+    let digest = u64::from_le_bytes(Digest::of_bytes(file.as_str().as_bytes()).short());
+    FileName::new(&format!("{digest:016x}")).unwrap_or_else(|_| file.clone())
 }
 
 /// The list that has the calls on `file`.

@@ -1,5 +1,5 @@
-//! The lists of [past calls](sheaf_core::past_calls) in a folder. They name files and their errors, so each
-//! user has lists of his own, which nobody else can read.
+//! The lists of [past calls](sheaf_core::past_calls) in a folder. Each user has lists of his own, since he may not
+//! be allowed to replace another's.
 
 use sheaf_core::folder::HISTORY_PREFIX;
 use sheaf_core::{SheafError, Status};
@@ -19,7 +19,7 @@ impl Folder {
     pub async fn history(&self, user: u32, list: u8) -> Result<Vec<u8>, SheafError> {
         let path = path_of(user, list);
         self.refresh(sheaf_fs::parent_dir(&path)).await?;
-        let stored = if_present(self.files.read_private(&path).await);
+        let stored = if_present(self.files.read_whole(&path).await);
         Ok(stored.map_err(self.files.error("read", &path))?.unwrap_or_default())
     }
 
@@ -42,7 +42,7 @@ impl Folder {
             files.remove(&draft).await.ok();
         }
         let old = self.history(user, list).await?;
-        let replace = match files.write_private(&draft, change(&old)).await {
+        let replace = match files.write_new(&draft, change(&old)).await {
             Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => return Ok(false),
             Ok(()) if self.history(user, list).await.as_ref() != Ok(&old) => Ok(false),
             Ok(()) => files.rename(&draft, &path).await.map(|()| true),

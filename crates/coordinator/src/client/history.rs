@@ -43,13 +43,13 @@ impl StoreClient {
             Status::Corrupt
                 .because("the list of past calls is damaged, and the next call begins it anew")
         };
-        let mut calls = decode(&stored).ok_or_else(damaged)?.0;
-        calls.retain(|call| call.file == *file);
-        Ok(calls)
+        let calls = decode(&stored).ok_or_else(damaged)?.0;
+        Ok(calls.into_iter().filter_map(|call| call.if_on(file)).collect())
     }
 
     /// Adds `calls`, which belong in this `list`.
     async fn add_to_history(&self, list: u8, calls: &[PastCall]) -> Result<(), SheafError> {
+        let calls = &Vec::from_iter(calls.iter().cloned().map(PastCall::anonymous));
         let add = |stored: &[u8]| {
             let mut all = decode(stored).unwrap_or_default();
             // An earlier try may have been made, although it seemed to fail.
