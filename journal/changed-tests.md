@@ -821,3 +821,10 @@ The tasks of `slurm/rig.py` now meet at a fresh place in each launch. No check h
 | the simulator's drawn jobs | half of their calls give the same bytes by a map | the same checks |
 
 `every_task_fits_in_a_frame_…` took the tasks of a read's first pass, which now come after its surveys. It takes those of every pass, and the surveys too.
+
+## Commands, again
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `no_flipped_bit_of_the_header_gives_cells_from_the_wrong_place`, which is new | it failed on three flips that are now refused. A fourth turns one byte of a record into a `short`, whose padded size is the same. That file is a valid one, so a change of type alone is now passed over. No second reader | **looser** |
+| `ranks_share_an_export_an_import_and_a_verification`, which is new | tasks whose arguments differ were refused, and now each succeeds by itself | another rule |

@@ -62,5 +62,5 @@ but cost such a script 10 s, and rested on a guess. Now only what the launcher i
 
 The lists were first closed to other users, which would have failed a colleague's `cp -r` of the run. They are open now, and have a hash in the place of each name.
 
-Rank 0 writes it, and not the coordinator, because only a rank learns of a lost run's outcome. The simulator's ranks do not record. A write within each call would have added a sync to every save,
+The rank that runs the root writes it, and not the coordinator, because only a rank learns of a lost run's outcome. The simulator's ranks do not record. A write within each call would have added a sync to every save,
 so calls are gathered for 2 s. A failure waits 0.2 s for its record, since programs exit on one. Closes through MPI-IO are not recorded, and show only while their checkpoints are kept.

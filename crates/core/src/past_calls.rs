@@ -17,7 +17,7 @@ const FEW: usize = 32;
 const MAX_MESSAGE: usize = 500;
 const PLACE_OF_NAME: &str = "\u{1}";
 
-/// One save or load, as its job's first rank saw it.
+/// One save or load, as the rank that runs its job's root saw it.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct PastCall {
     /// Its file.

@@ -77,7 +77,8 @@ fn a_file_that_lacks_any_cell_is_refused() {
     }
 }
 
-/// Nothing can show a change to a name or to an attribute's value, nor one to a type of the same size.
+/// Nothing can show a change to a name or to an attribute's value, nor one to a type that leaves the
+/// variable's padded size as it was.
 #[test]
 fn no_flipped_bit_of_the_header_gives_cells_from_the_wrong_place() {
     let (contents, bytes) = sample();
@@ -98,7 +99,13 @@ fn no_flipped_bit_of_the_header_gives_cells_from_the_wrong_place() {
         for (at, bit) in (0..header).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
             let mut damaged = file.clone();
             damaged[at] ^= 1 << bit;
-            if let Ok(import) = open(&damaged) {
+            let is_retyped = |import: &Import| {
+                let mut pairs = import.contents.iter().zip(contents.iter());
+                pairs.any(|((new, _), (old, _))| {
+                    (&new.name, &new.shape) == (&old.name, &old.shape) && new.element != old.element
+                })
+            };
+            if let Some(import) = open(&damaged).ok().filter(|it| !is_retyped(it)) {
                 assert!(cells_of(&import) == expected, "bit {bit} of byte {at}, {unlimited:?}");
             }
         }

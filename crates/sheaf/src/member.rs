@@ -140,9 +140,11 @@ impl Member {
         }
     }
 
-    /// Has this rank record the saves and loads of its job, which has so many `ranks`.
+    /// Has this rank record the saves and loads of its job, which has so many `ranks`, if it runs the
+    /// root. Only leaders touch a folder.
     pub(crate) fn record_calls(&mut self, ranks: u32) {
-        self.recorder = Some((Recorder::new(&self.context), ranks));
+        let is_root = self.leader.as_ref().is_some_and(RunningLeader::is_root);
+        self.recorder = is_root.then(|| (Recorder::new(&self.context), ranks));
     }
 
     /// This rank's part in polls. Take it once.

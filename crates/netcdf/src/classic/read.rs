@@ -64,6 +64,12 @@ pub fn read_header(file: &File, size: u64) -> Result<(Dataset, Vec<Place>)> {
         );
     }
     check_places(&dataset, &places, header.at, file, size)?;
+    // A header that has shrunk may leave its old end behind, but that names no other variable.
+    if let Ok((next, _)) = header.variable(&dataset) {
+        let is_within = places.iter().all(|place| place.begin >= header.at);
+        let is_counted = dataset.variables.iter().any(|known| known.name == next.name);
+        ensure!(is_counted || !is_within, damaged(format!("it does not count {}", next.name)));
+    }
     Ok((dataset, places))
 }
 

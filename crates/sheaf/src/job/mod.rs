@@ -91,9 +91,7 @@ impl Job {
         let spare = SpareMemory::default();
         let mut member =
             spare.free_during(|| block_on(&runtime, Member::join(context, settings, &scope)))?;
-        if settings.rank == Rank(0) {
-            member.record_calls(settings.size);
-        }
+        member.record_calls(settings.size);
         Ok(Self {
             background: Background::default(),
             voter: member.voter(),

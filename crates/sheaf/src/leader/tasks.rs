@@ -28,6 +28,14 @@ pub struct RunningLeader {
     pub task: JoinHandle<()>,
     /// What it coordinates with, if it is the root.
     pub context: Context,
+    leader: std::sync::Weak<Leader>,
+}
+
+impl RunningLeader {
+    /// Whether it is the root of a job that has joined.
+    pub fn is_root(&self) -> bool {
+        self.leader.upgrade().is_some_and(|it| it.state.read(|state| state.parent.is_none()))
+    }
 }
 
 impl Leader {
@@ -74,9 +82,9 @@ impl Leader {
             poll: Watched::default(),
             poll_results: Watched::default(),
         });
-        let context = leader.context.clone();
+        let (context, weak) = (leader.context.clone(), Arc::downgrade(&leader));
         let task = host.task(leader.run(local, for_leaders, for_aggregators));
-        Ok(RunningLeader { task, context })
+        Ok(RunningLeader { task, context, leader: weak })
     }
 
     /// If this is stopped, or panics, every link closes and the ranks ask the catalog.
