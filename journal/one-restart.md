@@ -33,10 +33,14 @@ The old code is 09a346f2. The new is from before lists were kept as repeats. Whe
 
 | | old | new | aim |
 | --- | ---: | ---: | ---: |
+| 256 nodes of 8 MB, in order: bytes between nodes | 1.00 | 0.21 | 0.35 |
+| their processor s a GB | 9.8; 4.5 | 4.5; 1.7 | |
+| the same nodes, transposed: dials a node | 192 | 27 | 44 |
+| their processor s a GB, which relays make worse once all is dialled | 41; 15 | 22; 21 | |
 | 20 nodes of 4 ranks, pieces of 1 KB in turn: processor s a GB | 7.0; 5.0 | 6.6; 4.5 | 3 |
 | 24 nodes of 64 MB, and readers held to 4 MB/s: time over the floor, in turn; in order | 1.10; 1.16 | 1.11; 1.14 | 1.15 |
 
-**So only a restart in order has become cheaper on one machine.** With so little for each node, a first restart in which bytes go everywhere costs a quarter to two fifths more than it did.
+**So only a restart in order, and a wide transposed one, have become cheaper on one machine.** With so little for each node, a first restart in which bytes go everywhere costs a quarter to two fifths more than it did.
 That was not profiled. The likely cause is the first touch of slots, whose pages are small, in the leader and again in its rank. Pieces of 1 KB miss their aim, and leaders still have four fifths of that time.
 
 ## A cut link
@@ -71,4 +75,4 @@ So offers remain, and so do rounds above about 1.2 million pieces a node. Ranges
 
 ## Not measured
 
-Many machines, 1,024 nodes, 128 ranks a node, and one node beside ADIOS2.
+Many machines, 1,024 nodes, 256 shuffled or in turn, 128 ranks a node, and one node beside ADIOS2.
