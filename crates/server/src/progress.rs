@@ -5,6 +5,8 @@
 //! - A receipt is made only after what it speaks of has succeeded, and is in its file before a write or a seal is
 //!   answered. So a process that is killed loses nothing that it has answered.
 //! - Nothing waits for a sync of that file. A loss of power takes its end, which only means work done again.
+//! - Reads get their receipts only as the server winds down. A disk that fails may lose what it gave back before,
+//!   and takes no note of that. So after any other end, the next boot reads again.
 //! - A call that is small and short gets no file. It is as quickly done again.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -92,15 +94,28 @@ impl State {
     }
 
     pub fn note_read(&mut self, id: ObjectId, slot: u32) {
-        if !self.is_irregular && self.reading(id).is_some_and(|it| it.read.insert(slot)) {
-            self.add(&Receipt::Read(id, vec![slot]));
+        if !self.is_irregular
+            && let Some(reading) = self.reading(id)
+        {
+            reading.read.insert(slot);
         }
     }
 
     pub fn note_all_read(&mut self, id: ObjectId) {
         if let Some(reading) = self.reading(id) {
             (reading.due, reading.read, reading.is_done) = (BTreeSet::new(), BTreeSet::new(), true);
-            self.add(&Receipt::ReadAll(id));
+        }
+    }
+
+    /// Adds the receipts of all that has been read.
+    pub fn add_reads(&mut self) {
+        for (id, reading) in &self.objects {
+            if reading.is_done {
+                Receipt::ReadAll(*id).append_to(&mut self.pending);
+            } else if !reading.read.is_empty() {
+                let slots = reading.read.iter().copied().collect();
+                Receipt::Read(*id, slots).append_to(&mut self.pending);
+            }
         }
     }
 

@@ -1,7 +1,7 @@
 //! Reading a save's stripes back from the disk, while later ones are still being written.
 //!
 //! - A stripe is read only after a sync of its file that began once it was written.
-//! - What has been read counts for one attempt only, and outlives a broken link and a restart.
+//! - What has been read counts for one attempt only, and outlives a broken link and an orderly restart.
 //! - A round judges nothing. A stripe that fails stays unread, and so fails again when it is asked for.
 
 use std::cmp::Reverse;

@@ -4,7 +4,8 @@
 //!   is told how many bytes those are, and so knows if any is lacking: see [`sheaf_core::durable::BootsOfPart`].
 //! - A receipt does not show that a write has reached the disk. So such an object is sealed only once every
 //!   stripe has been read after a sync. One that fails becomes a [leftover](crate::leftovers).
-//! - The receipts are written anew before anything is served, so none speaks of a file that has gone.
+//! - The receipts are written anew before anything is served, so none speaks of a file that has gone. Those of
+//!   reads are left out, since this boot may see its disk fail.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -83,8 +84,7 @@ impl Account {
                 && let Some(reading) = state.reading(id)
             {
                 reading.due = &reading.due - &slots;
-                reading.read.clone_from(&slots);
-                state.add(&Receipt::Read(id, slots.into_iter().collect()));
+                reading.read = slots;
             }
         }
         all_read.into_iter().filter(is_sealed).for_each(|id| state.note_all_read(id));
@@ -165,6 +165,9 @@ impl Server {
     pub async fn wind_down(self: &Arc<Self>) {
         let open = self.objects.lock().names(objects::Object::is_open);
         self.each(open, |server, id| async move { server.sync_if_open(id, true).await }).await;
+        if self.on_disk_to(DiskAccess::Sync, Self::diagnose_disk).await.is_ok() {
+            self.all_progress().iter().for_each(|progress| progress.state.lock().add_reads());
+        }
         self.each(self.all_progress(), |server, it| async move { server.sync_receipts(it).await })
             .await;
         let sync_names = |server: &Self| server.folder_syncs.after(&*server.disk, || ()).1;

@@ -50,6 +50,7 @@ async fn what_was_read_beside_the_writes_is_not_read_again_for_that_attempt_alon
         let boots = written(&rig).await;
         rig.site.host.sleep(seconds(2.0)).await;
         if restarts {
+            rig.process.wind_down().await;
             rig = rig.restart().await;
         }
         assert_eq!(rig.ask(Seal(vec![part(&rig, &boots)])).await.0, []);
@@ -57,6 +58,22 @@ async fn what_was_read_beside_the_writes_is_not_read_again_for_that_attempt_alon
         let (own, other) = (object(0).attempt, AttemptId { call: Call(2), ..object(0).attempt });
         assert_eq!(read_back(&rig, own).await, []);
         assert_eq!(read_back(&rig, other).await, [ServerError::Damaged]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_was_read_is_read_again_after_a_boot_that_did_not_wind_down() {
+    for was_handed_on in [false, true] {
+        let mut rig = Rig::new().await;
+        let boots = written(&rig).await;
+        rig.site.host.sleep(seconds(2.0)).await;
+        if was_handed_on {
+            rig.process.wind_down().await;
+            rig = rig.restart().await;
+        }
+        rig.flip(&Kind::Open.name(object(0)), 7 * STRIPE, 3);
+        let rig = rig.restart().await;
+        assert_eq!(rig.ask(Seal(vec![part(&rig, &boots)])).await.0.len(), 1);
     }
 }
 
