@@ -791,6 +791,7 @@ The tasks of `slurm/rig.py` now meet at a fresh place in each launch. No check h
 | `no_crash_breaks_a_promise` | it took every object that a new boot lists for sealed. A boot now lists the open objects that it has resumed too, so the test goes by the files' names. `whenever_a_boot_ends_a_seal_after_it_vouches_for_every_answered_write` covers those. No second reader | the same for sealed objects |
 | `two_short_outages_in_turn_leave_no_room` | it struck at the first read, which now comes in the first second. It also waits until eight ninths are written, and must hold | as late as before |
 | `silent-node`, `timed-silent-node` | the first gave a save 8 s to read back, and the second, which gave none, was expected to fail. Only the second is left, under the first's name, and it must hold | stricter |
+| `what_is_set_aside_is_freed_only_for_lack_of_room` | it allowed one `NO_SPACE` on servers, for the room that a repair held. It allows none | stricter |
 
 ## One restart
 

@@ -21,6 +21,35 @@ So each answer says how far the object has come, and what the boot began with. T
 
 **A rebuild races the return** of the servers that it does without, and a server that is away is not given up while others are still waited for.
 
+**A dead job's room in a folder.** Telling a dead job from a slow one takes 30 s of watching. That now begins when the next job has read the file, and changes nothing until a save needs the room.
+The first save then frees it before it writes, in `segments` too. A save that comes at once after its job's start still waits. Ending the dead save sooner would end a paused one too.
+
+## Figures
+
+Ten servers with ext4 on disks of the guide's size, which the kernel paces to 3 MB/s each way. 800 MiB from 12 uneven ranks on 4 nodes, `keep = 1`, each read back and checked.
+The new build is not optimised. The machine's load was 100 to 600 on 32 cores, and each figure is one run, so allow 2 s. The target asks for 20 moments, and these are three to five.
+
+| | before | now | target |
+| --- | ---: | ---: | ---: |
+| no fault | 67.1 s | 36.3 s | |
+| a save over its transfer; with links of 3 MB/s and disks of 6 | | 1.05; 1.01 | 1.05 |
+| a reset of rank 0's node adds | 30 s | 0.1 s at most | 2 |
+| a server is killed, and is back in 3 s | 45 s | 0.4 to 5.1 s | 5 |
+| it loses power, and is back in 3 s | | 3.9 s | |
+| it is lost, and its host refuses connections | 10 s | 2.8 to 5.9 s | 6 |
+| it is lost, and its host is silent | | 6.8 s | 6 |
+| two servers are killed in turn, each for 5 s | fails | 4.6 s | |
+| an orderly rolling restart: bytes written over a healthy save's | 2.8 to 3.5 | 1.06 | 1.1 |
+
+The old build was struck at nine tenths of its save. The resets, and the links, were timed before the last changes to the hedge.
+A loss costs about what its share takes to write again, which is 3.5 s here. A silent host also takes 4 s to be given up.
+
+## Not built
+
+- **Rebuilding beside the transfer.** It still begins when the transfer has ended, though no longer after a read-back. Where links or disks are the limit the same bytes must cross them anyway, and a late loss leaves nothing to overlap.
+  It would hide an early loss behind a long tail.
+- **Reading back after the outcome.** Where reads and writes share a disk that is the limit, a save still takes twice its transfer: 274 to 283 s in `timed-long-calls`, as before.
+
 ## Options that lost
 
 | option | why not |
@@ -39,4 +68,8 @@ These were reasoned, and not built.
 - **Rounds with a barrier.** A round first waited for all its objects, so the disk read nothing during the syncs. On disks of 3 MB/s each way, 6.6 s were left after a transfer of 34 s. Rounds now overlap.
 - **Healthy disks were called hung.** At 3 MB/s each step of a sync queues behind four stripes, and the whole took over 4 s. A sync that nobody waits for now counts as a stall only once a seal has come.
 - **Receipts ate the reserve**, as a test with stripes of 64 bytes showed. They now wait in memory while the disk is full.
+- **Hedges began too soon.** With only a second of work left, healthy servers differ by more than the hedge allowed. In about one healthy save of three a whole share began to be rebuilt. Once a single lost part had a slightly late server passed over,
+  which cost 27 s. A server now gets about half the time of its rebuild, and is passed over only if much is lacking anyway.
+- **A write that was given up spoilt a resumed object**, by giving it the new boot's name, of which its writer never heard. The seal now takes the earlier name.
+- **Revisions of drafts were read back**, which their close does again. A server now learns from the catalog that an attempt is one.
 - I first feared millions of parts at the full size. A writer keeps to 27 servers, so there are about 440,000.

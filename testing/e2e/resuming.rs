@@ -142,11 +142,7 @@ pub fn what_is_set_aside_is_freed_only_for_lack_of_room() {
         });
         assert_eq!(set_aside(&rig), 1);
         fill_disk(&rig);
-        if let Err(error) = rig.save("first", 1, 10 * MIB, &whole(10 * MIB, 4)) {
-            // An open bug: a repair that has begun holds the room of what is removed.
-            assert!(!matches!(rig, Rig::Folder(..)), "{error}");
-            assert_eq!(error.status, Status::NoSpace, "{error}");
-        }
+        rig.save("first", 1, 10 * MIB, &whole(10 * MIB, 4)).unwrap();
         assert_eq!(set_aside(&rig), 0);
         rig.expect("other", &rig.save_whole("other", 1, 10 * MIB));
     });

@@ -161,6 +161,13 @@ impl<'a> RunningCall<'a> {
                     outcome.inspect(|report| events::loaded(self.attempt.id, &file, report));
                 if let Some(report) = outcome.as_ref().ok().filter(|_| summary.bytes > 0) {
                     self.known_files.note(&file, report);
+                    let context = self.attempt.context;
+                    context.backend.foresee_save(
+                        context,
+                        self.attempt.id.run,
+                        &file,
+                        report.file_size,
+                    );
                 }
                 // Only the tree carries these two.
                 let has_copies = only_finds && summary.has_copies;

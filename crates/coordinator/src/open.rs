@@ -37,9 +37,8 @@ impl Attempt<'_> {
         if matches!(purpose, Purpose::Load(_)) {
             self.retry.note_only_reads();
         }
-        // A save to a draft commits no checkpoint. The draft's close reads all of it.
         let is_save = matches!(purpose, Purpose::Save(_));
-        self.only_revises = is_save && file.draft_owner().is_some();
+        self.only_revises = purpose.only_revises(file);
         if is_save && !self.only_revises {
             self.inherits_from =
                 holds.iter().flat_map(|held| &held.root.attempts).copied().collect();

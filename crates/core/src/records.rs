@@ -188,6 +188,11 @@ pub enum Purpose {
 }
 
 impl Purpose {
+    /// Whether an attempt on `file` only revises a draft. That commits no checkpoint, and the close reads all of it.
+    pub fn only_revises(self, file: &FileName) -> bool {
+        matches!(self, Self::Save(_)) && file.draft_owner().is_some()
+    }
+
     /// Why checkpoint `number` of `file` cannot be saved.
     pub fn not_above_the_newest(
         file: &FileName,

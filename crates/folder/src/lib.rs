@@ -145,6 +145,8 @@ pub struct Folder {
     overdue_search: Arc<tokio::sync::Mutex<()>>,
     /// How many searches have begun under that lock.
     overdue_searches_begun: Arc<AtomicU64>,
+    /// For how long other runs have been seen to be silent.
+    silences: Arc<Mutex<BTreeMap<RunId, sweep::Silence>>>,
 }
 
 impl Folder {
@@ -170,6 +172,7 @@ impl Folder {
             is_expiry_unfinished: Arc::default(),
             overdue_search: Arc::default(),
             overdue_searches_begun: Arc::default(),
+            silences: Arc::default(),
         })
     }
 

@@ -5,7 +5,7 @@
 //! save is aborted, or a draft ended, only when:
 //!
 //! - its run has been silent for ten minutes, twice over, by [dates](sheaf_core::last_seen);
-//! - the folder is full, and a save that needs the room has watched it be silent for one lease; or
+//! - the folder is full, and the job whose save needs the room has watched it be silent for one lease; or
 //! - `sheaf rm` has removed the draft's file, finds its dates a lease old, and sees them stand still.
 //!
 //! Only that one call fails. If the job is alive after all, it can go on.
@@ -87,6 +87,13 @@ async fn end_silent(drafts: &[StoredDraft], silent: &BTreeSet<RunId>) -> Result<
         }
     }
     Ok(())
+}
+
+/// A run's last signs of life, and for how long it has been watched without a new one.
+#[derive(Clone)]
+pub(super) struct Silence {
+    signs: Vec<String>,
+    length: Duration,
 }
 
 impl Folder {
@@ -283,6 +290,16 @@ impl Folder {
             || self.holder_in(&work).await.is_ok_and(|holder| holder.is_some())
     }
 
+    /// If other runs' saves leave `file` no room for so many `bytes`, watches those runs for a `lease`. This
+    /// changes nothing, but a save that comes to need their room has so much less to wait.
+    pub async fn watch_leftovers(&self, own: RunId, file: &FileName, bytes: u64, lease: Duration) {
+        if self.is_cramped_by_leftovers(file, bytes).await {
+            let names = self.list(&Work::of(file).dir).await.unwrap_or_default();
+            let runs = prepared_tickets(&names).map(|ticket| ticket.attempt.run);
+            self.silent_during(runs.filter(|run| *run != own).collect(), lease).await.ok();
+        }
+    }
+
     /// Deletes the trash of every file, and the drafts that have ended.
     pub async fn empty_all_trash(&self) -> Result<(), SheafError> {
         let empty = async |work: Work| self.empty_trash(&work.dir).await.or(Ok(()));
@@ -363,7 +380,8 @@ impl Folder {
         Ok(true)
     }
 
-    /// Watches `runs` until each has shown life, or for all of `time`. Gives those that have shown none.
+    /// Watches `runs` until each has shown life, or has been seen to be silent for all of `time`. Gives the latter.
+    /// An earlier watch of this process counts, if a run has shown no life since.
     async fn silent_during(
         &self,
         runs: Vec<RunId>,
@@ -371,20 +389,21 @@ impl Folder {
     ) -> Result<BTreeSet<RunId>, SheafError> {
         /// Looks at each run during that time.
         const LOOKS: u32 = 30;
+        let pause = time / LOOKS;
         let mut silent = BTreeMap::new();
         for run in runs {
-            silent.insert(run, self.last_signs(run).await?);
+            let signs = self.last_signs(run).await?;
+            let earlier = self.silences.lock().get(&run).filter(|it| it.signs == signs).cloned();
+            silent.insert(run, earlier.unwrap_or(Silence { signs, length: Duration::ZERO }));
         }
-        for _ in 0..LOOKS {
-            if silent.is_empty() {
-                break;
-            }
-            self.host.sleep(time / LOOKS).await;
-            for (run, signs) in silent.clone() {
-                if self.last_signs(run).await? != signs {
-                    silent.remove(&run);
+        while silent.values().any(|silence| silence.length < pause * LOOKS) {
+            self.host.sleep(pause).await;
+            for (run, Silence { signs, length }) in std::mem::take(&mut silent) {
+                if self.last_signs(run).await? == signs {
+                    silent.insert(run, Silence { signs, length: length + pause });
                 }
             }
+            self.silences.lock().clone_from(&silent);
         }
         Ok(silent.into_keys().collect())
     }

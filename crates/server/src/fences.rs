@@ -32,6 +32,7 @@ struct AttemptFences {
     fenced: BTreeSet<Epoch>,
     trusted_until: Duration,
     asking: bool,
+    only_revises: bool,
 }
 
 impl AttemptFences {
@@ -74,6 +75,12 @@ impl Fences {
         }
         let attempt = self.attempts.lock().get(object.attempt)?.clone();
         attempt.read(|known| known.verdict(object.epoch, self.host.now()))
+    }
+
+    /// Whether `attempt` is known only to revise a draft, so that it will not have its stripes read back.
+    pub fn only_revises(&self, attempt: AttemptId) -> bool {
+        let known = self.attempts.lock().get(attempt).cloned();
+        known.is_some_and(|known| known.read(|known| known.only_revises))
     }
 
     /// Finds out whether `object` may be written.
@@ -123,7 +130,7 @@ impl Fences {
         let (host, ledger, lease) = (self.host.clone(), self.ledger.clone(), self.lease);
         self.host.spawn(Box::pin(async move {
             let asked = host.now();
-            let answer = ledger.verified_fences(id).await;
+            let answer = ledger.verified_attempt(id).await;
             if let Err(error) = &answer {
                 tracing::debug!(attempt = %id, "cannot learn the fences: {error}");
                 host.sleep(lease / TRIES_PER_LEASE).await;
@@ -131,8 +138,9 @@ impl Fences {
             attempt.update(|known| {
                 known.asking = false;
                 match answer {
-                    Ok(Some(fenced)) => {
-                        known.fenced.extend(fenced);
+                    Ok(Some(open)) => {
+                        known.only_revises = open.purpose.only_revises(&open.file);
+                        known.fenced.extend(open.fenced);
                         known.trusted_until = asked + lease;
                     }
                     Ok(None) => known.is_over = true,

@@ -184,7 +184,9 @@ impl Server {
         let due: BTreeSet<_> = due.unwrap_or_default();
         let is_wanted = self.fences.verdict(id) != Some(Err(ServerError::Fenced));
         if is_wanted && !due.is_empty() && self.require_working_disk().is_ok() {
-            self.sync_and_read(&turn, due.into_iter().collect(), false).await.ok();
+            // The sync still lets a draft's stripes outlive a loss of power.
+            let slots = due.into_iter().filter(|_| !self.fences.only_revises(id.attempt));
+            self.sync_and_read(&turn, slots.collect(), false).await.ok();
         }
     }
 }

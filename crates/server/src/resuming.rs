@@ -120,7 +120,14 @@ impl Server {
     pub(crate) async fn prove_resumed(self: Arc<Self>, part: Part) {
         let Ok(object) = self.objects.lock().get(part.object) else { return };
         let found = object.if_open(|open| {
-            let Trailer { boot, taken, stripes, .. } = &open.trailer;
+            let Trailer { boot, taken, stripes, .. } = &mut open.trailer;
+            // All that this boot has added was then given up by the writer, which never had an answer.
+            if open
+                .follows
+                .is_some_and(|(earlier, bytes)| earlier == part.boot && bytes >= part.bytes)
+            {
+                *boot = part.boot;
+            }
             let is_complete = *boot == part.boot && *taken >= part.bytes;
             (open.is_unproven || part.boot == MIXED_BOOTS)
                 .then(|| (is_complete, stripes.keys().copied().collect()))

@@ -193,12 +193,12 @@ impl Ledger {
         Ok(open.map(|open| open.fenced))
     }
 
-    /// As [`Self::fences`], for a server that lets all other epochs write. A catalog may have lost a
+    /// The record of `attempt` while it is open, for a server that lets all other epochs write. A catalog may have lost a
     /// fence, unless it has been verified and has [heard from the attempt's opener](super::own_attempts).
-    pub async fn verified_fences(
+    pub async fn verified_attempt(
         &self,
         attempt: AttemptId,
-    ) -> Result<Option<BTreeSet<Epoch>>, CatalogError> {
+    ) -> Result<Option<OpenAttempt>, CatalogError> {
         let found = self.read_if_current(&[Key::open(attempt.run).into()]).await?;
         let is_verified = found.head()?.verified == Some(found.incarnation);
         match found.attempt(attempt)? {
@@ -206,7 +206,7 @@ impl Ledger {
             Some(open) if open.renewed_in != found.era()? => Err(CatalogError::Unreachable(
                 "it has restarted since the attempt's coordinator last reached it".into(),
             )),
-            open => Ok(open.map(|open| open.fenced)),
+            open => Ok(open),
         }
     }
 

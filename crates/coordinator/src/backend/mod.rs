@@ -115,6 +115,9 @@ pub trait Backend: Drafts + Readers {
         intent: SaveIntent<'_>,
     ) -> Result<(), SheafError>;
 
+    /// Notes that `run` is likely to save so many `bytes` to `file`, as it is after a restart from that.
+    fn foresee_save(&self, _context: &Context, _run: RunId, _file: &FileName, _bytes: u64) {}
+
     /// Does what part of making a save durable can be done while its bytes are still being written.
     /// The save keeps at most these `inherited` layers.
     async fn while_writing(&self, id: AttemptId, inherited: &Manifest);

@@ -121,7 +121,7 @@ impl Attempt<'_> {
             }
         }
         let lacking = inquiry.answers.unconfirmed();
-        if inquiry.findings.has_failed || inquiry.answers.is_any_lacking() {
+        if inquiry.findings.has_failed || inquiry.answers.is_much_lacking() {
             // There is a rebuild to come anyway, and the next round would wait for these again.
             inquiry.findings.passed_over.extend(inquiry.answers.awaited());
             last_late.report(self);
@@ -141,7 +141,7 @@ impl Attempt<'_> {
             holds_on.store(false, Relaxed);
             results.ok()?.into_iter().collect::<Result<_, _>>().ok()
         };
-        let result = race(inquiry.finish(), rebuild, retry.until_a_task_fails()).await;
+        let result = race(inquiry.finish(), late.len(), rebuild, retry.until_a_task_fails()).await;
         last_late.report(self);
         if result.is_ok() {
             self.abandon_since(before);
@@ -189,17 +189,18 @@ impl Attempt<'_> {
     }
 }
 
-/// Gives the `answers`, unless a `rebuild` succeeds before them, or they find something lacking. Even then
-/// a rebuild is given up once it `falters`, since it may need the late servers, which have now answered.
+/// Gives the `answers`, unless a `rebuild` of so many `parts` succeeds before them, or they find much of that lacking.
+/// Even then a rebuild is given up once it `falters`, since it may need the late servers, which have now answered.
 async fn race(
     answers: impl Future<Output = UnconfirmedParts>,
+    parts: usize,
     rebuild: impl Future<Output = Option<Vec<Done>>>,
     falters: impl Future<Output = ()>,
 ) -> Result<UnconfirmedParts, Vec<Done>> {
     let (mut answers, mut rebuild) = (pin!(answers), pin!(rebuild));
     tokio::select! {
         biased;
-        lacking = &mut answers => match lacking.is_empty() {
+        lacking = &mut answers => match lacking.is_empty() || 2 * lacking.len() < parts {
             true => Ok(lacking),
             false => tokio::select! {
                 biased;
@@ -229,30 +230,37 @@ fn until_hedge<'c>(
     let shortest_absence = shortest_absence.min().filter(|_| findings.has_seen_restart);
     let for_return =
         shortest_absence.map(|it| timeouts::restart_patience(cluster).saturating_sub(it));
-    // The writers have waited for such a server already. The ranks' bytes are cheap to write again.
+    // The writers have waited for such a server already. The ranks' bytes are cheap to write again, unless the save is long.
     let is_known = cost.is_from_ranks && answers.awaited().iter().all(|it| servers.was_late(*it));
+    let for_long_rebuild = answers.half_a_rebuild(cost).saturating_sub(cost.grace);
     let for_answer = match is_known {
-        true => host.now().saturating_sub(began).max(cost.grace) / 4,
+        true => cost.grace / 4 + for_long_rebuild,
         false => answers.hedge_after(host.now().saturating_sub(began), cost),
     };
     let awaited = answers.awaited().clone();
     async move {
         host.sleep(for_return.unwrap_or_default()).await;
         if !awaited.is_empty() {
-            host.timeout(for_answer, until_unwell(context, awaited, began)).await;
+            host.timeout(for_answer, until_unwell(context, awaited, began, for_answer)).await;
         }
     }
 }
 
 /// Ends only if none of the `awaited` servers is just busy with the question that `began` then: each is
-/// silent, or its disk had stalled before. Waiting any longer for those would be in vain.
-async fn until_unwell(context: &Context, awaited: BTreeSet<ServerId>, began: Duration) {
+/// silent, or its disk had stalled before, and for all of the `patience`. Waiting any longer for those would be in vain.
+async fn until_unwell(
+    context: &Context,
+    awaited: BTreeSet<ServerId>,
+    began: Duration,
+    patience: Duration,
+) {
     let Context { host, servers, .. } = context;
     let grace = host.now().saturating_sub(began).max(timeouts::LATE_SEAL_GRACE);
     host.sleep(grace / 2).await;
     let is_unwell = |server| async move {
         let health = host.timeout(grace, servers.ask(server, Probe)).await.flatten();
-        health.is_none_or(|health| health.disk_stall > host.now().saturating_sub(began))
+        health
+            .is_none_or(|health| health.disk_stall > host.now().saturating_sub(began).max(patience))
     };
     if join_all(Vec::from_iter(awaited.into_iter().map(is_unwell))).await.contains(&false) {
         std::future::pending().await

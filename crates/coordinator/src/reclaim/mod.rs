@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sheaf_core::reclaim::Scope;
-use sheaf_core::records::File;
-use sheaf_core::{AttemptId, Epoch, SheafError};
+use sheaf_core::records::{File, Purpose};
+use sheaf_core::{AttemptId, Epoch, FileName, SheafError};
 
 pub(crate) use self::round::ReclaimState;
 use self::servers::OnServers;
@@ -80,6 +80,17 @@ impl Context {
                 Ok(())
             };
             self.ledger.edit_file(name, remove).await??;
+            self.end_repairs_of(name).await?;
+        }
+        Ok(())
+    }
+
+    /// A repair would hold all the room of a `removed` file until it had mended that. One that was needed begins again.
+    async fn end_repairs_of(&self, removed: &FileName) -> Result<(), SheafError> {
+        for open in self.ledger.open_attempts().await? {
+            if open.purpose == Purpose::Repair && open.file == *removed {
+                self.ledger.end_lapsed(open.id).await?;
+            }
         }
         Ok(())
     }

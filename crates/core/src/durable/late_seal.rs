@@ -103,9 +103,9 @@ impl<'a> Answers<'a> {
         &self.awaited | &self.away
     }
 
-    /// Whether a part is lacking on a server that is not late.
-    pub fn is_any_lacking(&self) -> bool {
-        !self.lacking.is_empty()
+    /// Whether so many parts are lacking that to rebuild the late servers' too would not add much.
+    pub fn is_much_lacking(&self) -> bool {
+        !self.lacking.is_empty() && 2 * self.lacking.len() >= self.unconfirmed().len()
     }
 
     /// One of the late servers, if there are at most so `few`.
@@ -167,6 +167,11 @@ impl<'a> Answers<'a> {
 
     /// How long to wait for the next answer before hedging, when the question has taken `elapsed` so far.
     pub fn hedge_after(&self, elapsed: Duration, cost: HedgeCost) -> Duration {
+        elapsed.max(cost.grace) + self.half_a_rebuild(cost)
+    }
+
+    /// Half the time that it would take to do without the late servers. Any of them gets that long.
+    pub fn half_a_rebuild(&self, cost: HedgeCost) -> Duration {
         let width = self.cluster.width_with(self.parity) as f64;
         let all: f64 = self.bytes.values().map(|bytes| *bytes as f64).sum();
         let late: f64 = self.late().iter().map(|server| self.bytes[server] as f64).sum();
@@ -177,7 +182,7 @@ impl<'a> Answers<'a> {
             false => (width * late / all.max(1.0)).min(1.0),
         };
         let for_rebuild = cost.transfer_time.mul_f64(share_of_transfer) / 2;
-        elapsed.max(cost.grace) + for_rebuild.min(timeouts::longest_hedge_delay(self.cluster))
+        for_rebuild.min(timeouts::longest_hedge_delay(self.cluster))
     }
 
     /// The parts that the answers so far have named as lacking, and all those of the late servers.
@@ -272,6 +277,16 @@ mod tests {
     }
 
     #[test]
+    fn one_lacking_part_does_not_have_all_those_of_late_servers_rebuilt() {
+        for (late, is_much) in [(1, true), (2, false)] {
+            with_late(late, |mut answers| {
+                answers.note_lacking([((ServerId(9), object(1, 1)), None)].into());
+                assert_eq!(answers.is_much_lacking(), is_much);
+            });
+        }
+    }
+
+    #[test]
     fn a_server_that_is_given_up_lacks_all_its_parts() {
         with_late(1, |mut answers| {
             answers.given_up(ServerId(0));
@@ -284,7 +299,7 @@ mod tests {
     fn a_server_that_was_away_lacks_nothing_once_it_has_answered() {
         with_late(1, |mut answers| {
             answers.found_away(ServerId(0));
-            assert_eq!((answers.unconfirmed().len(), answers.is_any_lacking()), (1, false));
+            assert_eq!((answers.unconfirmed().len(), answers.is_much_lacking()), (1, false));
             answers.found_back(ServerId(0));
             answers.answered(ServerId(0));
             assert!(answers.unconfirmed().is_empty() && answers.late().is_empty());

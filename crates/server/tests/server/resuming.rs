@@ -130,6 +130,23 @@ async fn an_object_goes_on_through_kills_and_its_seal_outlives_another() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_that_was_given_up_neither_spoils_a_resumed_object_nor_stands_for_a_lost_one() {
+    for has_lost_one in [false, true] {
+        let rig = Rig::new().await;
+        let mut boots = written(&rig).await;
+        let old = rig.site.disk.snapshot();
+        write(&rig, &mut boots, SLOTS..SLOTS + 1).await;
+        if has_lost_one {
+            rig.site.disk.restore(&old);
+        }
+        let rig = rig.restart().await;
+        rig.put(0, SLOTS + 1, STRIPE).await.unwrap();
+        let refused = rig.ask(Seal(vec![part(&rig, &boots)])).await.0;
+        assert_eq!(refused.len(), usize::from(has_lost_one));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn what_a_round_has_synced_outlives_a_loss_of_power() {
     for seed in 0..20 {
         let rig = Rig::new().await;

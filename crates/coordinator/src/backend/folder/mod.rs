@@ -57,6 +57,8 @@ struct State {
     /// When each run that this process has started last showed life.
     renewed_at: BTreeMap<RunId, Duration>,
     saves: BTreeMap<AttemptId, OpenSave>,
+    /// The last run for which a save was foreseen.
+    foreseeing: Option<RunId>,
     /// The draft of each collective save to one, until the save tries to revise it.
     draft_saves: BTreeMap<AttemptId, StoredDraft>,
     /// The loads from a draft that have asked for one revision, and must read no other.
@@ -314,6 +316,16 @@ impl Backend for InFolder {
             None => self.make_directory(attempt, intent).await?,
         }
         Ok(())
+    }
+
+    fn foresee_save(&self, context: &Context, run: RunId, file: &FileName, bytes: u64) {
+        // A job may read thousands of times.
+        if self.state.lock().foreseeing.replace(run) != Some(run) {
+            let lease = timeouts::lease(timeouts::silence_without_job(&context.cluster));
+            let (folder, file) = (self.folder.clone(), file.clone());
+            let watch = async move { folder.watch_leftovers(run, &file, bytes, lease).await };
+            context.host.task(watch).detach();
+        }
     }
 
     async fn while_writing(&self, id: AttemptId, inherited: &Manifest) {

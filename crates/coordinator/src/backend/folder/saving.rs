@@ -99,9 +99,7 @@ impl InFolder {
             return Err(opened.err().filter(is_there).unwrap_or_else(changed));
         }
         let is_flat = attempt.format() == Format::Flat;
-        if is_flat {
-            Box::pin(self.make_room_for_image(attempt, &intent, base.as_ref())).await;
-        }
+        Box::pin(self.make_room_ahead(attempt, &intent, base.as_ref())).await;
         let options = attempt.context.cluster.folder.unwrap_or_default();
         let begin = async || {
             let save =
@@ -125,17 +123,21 @@ impl InFolder {
         Ok(())
     }
 
-    /// Frees what a dead job has left before a job's first image is written, if that may need the room.
-    /// After a write that has found none, one process would have to copy the whole image.
-    async fn make_room_for_image(
+    /// Frees what a dead job has left before a job's first save is written, if that may need the room. After a
+    /// write that has found none, its task begins again, and one process would have to copy a whole flat image.
+    async fn make_room_ahead(
         &self,
         attempt: &Attempt<'_>,
         intent: &SaveIntent<'_>,
         base: Option<&Found>,
     ) {
         let Some(Found { description: Ok(base), .. }) = base else { return };
-        // The file may be mostly holes, so the last save says more than the size.
-        let bytes = base.checkpoint.declared.min(intent.size);
+        let bytes = match attempt.format() {
+            // The file may be mostly holes, so the last save says more than the size.
+            Format::Flat => base.checkpoint.declared.min(intent.size),
+            // It is likely to shrink as the last one did, and must not wait in vain.
+            _ => attempt.report.bytes.saturating_sub(base.checkpoint.report.shrinkage),
+        };
         let is_first = base.checkpoint.attempt.run != attempt.id.run;
         if is_first && self.folder.is_cramped_by_leftovers(intent.file, bytes).await {
             // If this fails, a write that finds no room leads to another try.
