@@ -190,7 +190,8 @@ pub struct Done {
     pub segments: Vec<Arc<Segment>>,
     /// The parts that it has had sealed itself. No other is durable yet.
     pub sealed: Vec<Part>,
-    /// What it has found, if it is a survey.
+    /// What it has found, if it is a survey. No message has room for as many real portions as this allows.
+    #[serde(deserialize_with = "at_most::<{ 1 << 19 }, _, _>")]
     pub portions: Vec<Portion>,
     /// A server for which alone its aggregator has had to wait meanwhile.
     pub late_server: Option<ServerId>,
