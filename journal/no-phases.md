@@ -73,3 +73,8 @@ These were reasoned, and not built.
 - **A write that was given up spoilt a resumed object**, by giving it the new boot's name, of which its writer never heard. The seal now takes the earlier name.
 - **Revisions of drafts were read back**, which their close does again. A server now learns from the catalog that an attempt is one.
 - I first feared millions of parts at the full size. A writer keeps to 27 servers, so there are about 440,000.
+
+## Still failing
+
+Seed 32 of `long-queues`: the save after a disk has begun to crawl takes 1.05 s more than a healthy one, where 1 s is allowed. The crawling server has three parts. Its hedge can begin only once the others have read back,
+and with its new round it takes 0.57 s. A shorter wait for a server that writers have found late did not change that seed. The test is as it was.
