@@ -64,3 +64,31 @@ The lists were first closed to other users, which would have failed a colleague'
 
 The rank that runs the root writes it, and not the coordinator, because only a rank learns of a lost run's outcome. The simulator's ranks do not record. A write within each call would have added a sync to every save,
 so calls are gathered for 2 s. A failure waits 0.2 s for its record, since programs exit on one. Closes through MPI-IO are not recorded, and show only while their checkpoints are kept.
+
+## Figures
+
+One quiet machine of 32 cores, a folder in `/dev/shm`, the `quick` profile, and three runs of each version in turn. The checkpoint is `sheaf bench`'s Cirrus pattern, saved by 8 ranks on 4 nodes.
+The netCDF file has one variable of doubles. These are medians in seconds, with the worst in brackets for 4 GB. Neither disks nor servers were timed.
+
+| | 4 GB, at 09a346f2 | 4 GB, alone | 4 GB, 8 ranks | 1 MB, alone | 1 MB, 8 ranks |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| a save and a restart | 1.12 (2.34) | | 0.90 (0.96) | | 0.03 |
+| `copy` | | 1.28 (1.68) | 0.63 (0.64) | 0.05 | 0.09 |
+| `digest` | | 0.49 (0.49) | 0.38 (0.39) | 0.02 | 0.05 |
+| `diff` | | 0.87 (0.87) | 0.67 (0.83) | 0.02 | 0.06 |
+| `verify` | 3.83 (3.95) | 0.53 (0.79) | | 0.01 | |
+| `export` | 4.42 (4.80) | 2.36 (2.51) | 2.57 (2.60) | 0.02 | 0.06 |
+| `export` as netCDF | | 2.39 (2.41) | | 0.02 | |
+| `import` | 1.09 (3.41) | 1.12 (1.38) | | 0.03 | |
+| `import` of netCDF | | 0.99 (1.05) | | 0.03 | |
+
+A copy by the same ranks takes 0.7 times a restart and a save. That of 1 MB takes three times, since its figure includes starting the ranks and their join.
+More ranks do not speed an export on one machine, presumably because the kernel lets one writer at a time into a file. A save of 1 MB takes 13 to 14 ms with the history, and without it.
+
+The first version mapped a new buffer for every read: a digest of 1 GB had 261,000 page faults. Commands now keep their buffers, which `verify` had not done before either.
+
+## What a tester found
+
+- On NFS, ranks that had the draft open for reading too wrote whole pages back over each other's cells.
+- A copy stored cells that no save had held as if they had been, so a later `_FillValue` was ignored in silence. It now carries the source's history of cells, and such a save is refused, as in a flat file.
+- The copy of a provisional checkpoint passed for whole. It is refused.
