@@ -27,13 +27,23 @@ def readers(model, number=0):
     return ["read" if not error else "refused" if "may mix two saves" in error else error for error in errors]
 
 
+def copy(model, number):
+    """A copy would be its file's newest checkpoint, so not even a number gets that of a mix."""
+    archive = SCRATCH / new_name(8)
+    archive.mkdir()
+    copied = model.store.sheaf("copy", model.name, "--to", archive, "--checkpoint", number)
+    return "copied" if copied.returncode == 0 else "refused" if "may mix two saves" in copied.stderr else copied.stderr
+
+
 def story(new_model):
     model = new_model()
     model.job("whole:1")
     model.job("field:2:0 crash")
     yield "after the crash", readers(model), ["refused"] * 2
     yield "by number", readers(model, 2), ["read"] * 2
+    yield "a copy by number", copy(model, 2), "refused"
     model.store.sheaf("accept", model.name)
+    yield "a copy once it is accepted", copy(model, 2), "copied"
     yield "once it is accepted", readers(model), ["read"] * 2
     model.job("field:3:0")
     yield "after a good end", readers(model), ["read"] * 2
