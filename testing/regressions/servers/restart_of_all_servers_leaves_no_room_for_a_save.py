@@ -8,11 +8,13 @@ import os
 
 from by_hand import CONTROL
 from guide_sized import PACED, SERVERS, guide_sized_site, paced
-from kit import NAMES, OK, SCRATCH, Job, MiB, deal, eventually, found_in, layout, require, verdict
+from kit import NAMES, OK, SCRATCH, Job, MiB, deal, eventually, found_in, layout, may_not_fire, require, verdict
 
 SIZE, UNSYNCED = 200 * MiB, 2
 load = layout(deal(SIZE, 65536, 4), SIZE)
 held = SCRATCH / "held"
+# Disks are paced only after the restart, and a save that waits for its servers writes no stripe then.
+may_not_fire("paced_disk.c")
 
 
 def have_the_others_synced():
