@@ -1,5 +1,13 @@
 # Where the time goes
 
+## The question for the whole
+
+The save and the restart have been rewritten since the first sixteenth, below. On default settings, do 8,192 ranks on 512 nodes keep the times of a sixteenth?
+Version 0.2 took 1.7 times as long as its eighth, for [causes that showed only there](full-size.md#what-broke). No smaller cluster has the slowest of 512 nodes, 400 servers for each writer, or a census of 4 TB.
+A second sixteenth goes first, to show what the rewrites gain on real links, and that no call fails.
+
+**The prediction**, written between the two: not yet made.
+
 ## The question
 
 With the whole's load on each machine, where does a save or a restart spend the time by which it exceeds `bare`: on busy machines, in a tail, or in waiting?
