@@ -6,7 +6,8 @@ The save and the restart have been rewritten since the first sixteenth, below. O
 Version 0.2 took 1.7 times as long as its eighth, for [causes that showed only there](full-size.md#what-broke). No smaller cluster has the slowest of 512 nodes, 400 servers for each writer, or a census of 4 TB.
 A second sixteenth goes first, to show what the rewrites gain on real links, and that no call fails.
 
-**The prediction**, written between the two: not yet made.
+**The prediction**, written between the two: `bare` 62 s, the save in the job 90 s, its restart 105 s, with a lost server 98 s; separate aggregators with three faults 140 s, and their restart 175 s.
+That is the sixteenth's times and a fifth to a third more, for the slowest of 512 nodes and for tunnels that are made on first use. No call fails on default settings, and every target of time is missed.
 
 ## The question
 
