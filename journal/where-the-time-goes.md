@@ -9,13 +9,62 @@ A second sixteenth goes first, to show what the rewrites gain on real links, and
 **The prediction**, written between the two: `bare` 62 s, the save in the job 90 s, its restart 105 s, with a lost server 98 s; separate aggregators with three faults 140 s, and their restart 175 s.
 That is the sixteenth's times and a fifth to a third more, for the slowest of 512 nodes and for tunnels that are made on first use. No call fails on default settings, and every target of time is missed.
 
-## The question
+## A sixteenth, after the rewrites
+
+The shape and the settings are those of [the first sixteenth](#a-sixteenth-before-the-rewrites), on other virtual machines. Each line is **one run** of a release build: `bare` and the first two columns of 9688b72b, and the rest of 9c677f15.
+The first sixteenth's build had no link-time optimisation, so that has a part in the gain. No call failed, and no byte was wrong. [The full tables](results/machines/sixteenth-9c677f15.md).
+
+**The limit is 50.4 s**, by `bare`, whose servers were 97% busy. It was 54.5 s on the earlier machines, so compare the ratios.
+
+| | save, aggregators in the job | its restart | save, 16 separate aggregators, three faults | its restart, with all three out | save in the job, a server lost at 55 s |
+| --- | --- | --- | --- | --- | --- |
+| before: seconds; times the limit | 90.8; 1.67 | 215.6; 3.95 | 161.0; 2.95 | 345.9; 6.34 | 95.4; 1.75, lost at 46 s |
+| **after** | **69.5; 1.38** | **76.7; 1.52** | **119.0; 2.36** | **141.9; 2.82** | **76.6; 1.52** |
+| *Seconds until half, 90% and all had finished* | | | | | |
+| plan | 0.5, 0.6, 1.0 | 0.3, 0.3, 0.9 | 0.5, 0.6, 0.7 | 0.3, 0.4, 0.4 | 0.5, 0.6, 0.7 |
+| transfer: nodes | 63.2, 64.8, 68.8 | 70.2, 75.1, 76.3 | 100.6, 113.4, 113.7 | 133.5, 141.6, 141.6 | 73.0, 73.0, 73.0 |
+| transfer: nodes with an aggregator | | | 103.6, 112.0, 113.4 | 139.1, 141.0, 141.6 | |
+| transfer: servers | 67.8, 68.1, 68.2 | 72.5, 72.8, 72.8 | 111.5, 112.0, 113.0 | 139.3, 139.6, 139.6 | 73.0, 73.0, 73.0 |
+| seal: servers, with what was rebuilt | 68.0, 68.2, 68.3 | | 116.9, 117.3, 118.0 | | 75.7, 75.8, 75.8 |
+| read-back: servers | 68.7, 68.9, 69.0 | | 117.8, 118.3, 118.5 | | 76.3, 76.5, 76.5 |
+| *The typical request, and the slowest 1%* | | | | | |
+| a stripe's write or read, ms | 339; 857 | 134; 816 | 68; 293 | 68; 308 | 308; 857 |
+| between nodes, ms | | 8; 640, of 0.2 MB | 433; 3,200, of 13 MB | 105; 672, of 0.9 MB | |
+| a task, s | 15; 28 | 10; 19 | 4; 34 | 6; 30 | 4; 28 |
+| *Percent of the time, up to the 90%* | *nodes; servers* | *nodes; servers* | *aggregators; servers* | *aggregators; servers* | *nodes; servers* |
+| computing: Sheaf's own code | 7; 7 | 6; 8 | 7; 6 | 8; 5 | 6; 7 |
+| sending and writing: its system calls | 5; 9 | 5; 12 | 7; 6 | 8; 5 | 5; 8 |
+| sending: the tunnel's process | 10; 21 | 10; 28 | 17; 16 | 14; 15 | 9; 20 |
+| the rest of the kernel, mostly for the tunnel | 8; 30 | 15; 13 | 15; 22 | 16; 10 | 7; 29 |
+| stolen by the host | 9; 23 | 12; 24 | 14; 11 | 12; 9 | 12; 23 |
+| waiting for its disk | 0; 3 | 1; 1 | 0; 3 | 0; 2 | 0; 4 |
+| waiting for servers | **59**; | **39**; | 1; | 0; | **52**; |
+| waiting for nodes, or for both | 0; | 5; | **27**; | **23**; | 0; |
+| waiting to be asked | 3; **8** | 7; **15** | 12; **37** | 18; **55** | 9; **9** |
+| *Why the last were last* | two slower machines, by 4 s | one slower machine, and those that it read for | pulls from two slower machines | two waves, each with a tail | all took part in the rebuild |
+
+| in the job | before | after |
+| --- | ---: | ---: |
+| a server's own code, processor seconds for each GB that it takes | 0.85 | 0.45 |
+| bytes sent for each one saved, where 1.125 are needed | 1.216 | 1.129 |
+| seconds from the end of the transfer to the commit | 8.4 | 0.5 |
+| the restart: bytes that pass between nodes, for each one restored | over 0.95 | 0.021 |
+
+**What is left there.** In the job, both calls are held by the servers' cores, of which Sheaf's own code has 7 or 8%. The restart gives up 8.8% of its reads with no fault, and so has the servers read 265 GB for 250.
+With separate aggregators nothing is full. Their restart has two waves: from 0 to 15 s and from 90 to 105 s the aggregators serve their own nodes, and the other nodes get 3 MB/s. Before the second wave, 15 s pass at a fifth of the usual rate.
+A separate aggregator took at most 176 MB of its 256, and a server 181 of its 512.
+
+**The power cut.** A save of 32 GB took 10.1 s, and all 60 machines lost power a few seconds after its success. That dropped an unsynced file on each. The restart took 11.0 s, and the cluster needed no recovery.
+
+## A sixteenth, before the rewrites
+
+### The question
 
 With the whole's load on each machine, where does a save or a restart spend the time by which it exceeds `bare`: on busy machines, in a tail, or in waiting?
 One machine cannot say, since it has no links, one disk, and no slow members. The smallest cluster that has the whole's load on each machine, and groups of 16+2, is a sixteenth.
 The same run must show that every step of the whole can be run from a script, and how long each takes.
 
-## The answer
+### The answer
 
 **Each kind of call has another cause.** A save with aggregators in the job has no tail: its servers' cores are full. With separate aggregators it has a long tail behind two nodes.
 A restart on another grid mostly waits. No call failed, and no byte was wrong.
@@ -64,7 +113,7 @@ The faults were an aggregator killed at 14 s, one paused at 24 s, and a server l
 | aggregators in the job, and a server lost with its disk at 46 s | 95.4, which is 4.6 more. It was not read back by a restart |
 | 32 GB; a power cut of all 60 machines within 3.3 s of the save's success; its restart | 13.3 and 27.3. The cut dropped an unsynced file on every machine, and the cluster needed no recovery |
 
-## What to do about each
+### What to do about each
 
 **The save in the job: give the servers less to do.** Its 36 s over the limit are, about:
 
@@ -82,7 +131,7 @@ The other was asked for little from 45 to 90 s, and then sent 135 MB/s until the
 **The restarts: change how they coordinate.** Each has two rounds, and each round ends with 30 to 45 s in which little moves. The table's marks at 90% miss the first of these tails: it shows in the shares for each 15 s.
 Even in the steady parts the nodes are over a third idle, and over 95% of the bytes pass between nodes. A node pays about 7 processor seconds for each GB on its link, stolen time included, so it cannot afford that.
 
-## What only the whole will show
+### What we expected only the whole to show
 
 - **The slowest of 512 nodes.** A node's bytes can leave only through its own cores. The slowest here would need 117 s for them, while it was that slow. Which nodes are slow changes within minutes.
   One made the second `bare` 15% longer than its 90% mark. So quote both of `bare`'s times at full size.
