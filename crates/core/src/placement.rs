@@ -48,8 +48,6 @@ struct Candidate {
     silent_since: Duration,
     /// Whether its pace is of the queues that there are now, and rests on enough writes.
     is_pace_believed: bool,
-    /// When a write was given up during which it answered nothing, unless it has answered since.
-    missed_at: Option<Duration>,
 }
 
 impl Candidate {
@@ -209,13 +207,8 @@ impl Placement {
         let sample = now.saturating_sub(ticket.since).as_secs_f64() / f64::from(ticket.queued);
         let known = candidate.pace(now).unwrap_or(sample);
         let pace = if answered { 0.75 * known + 0.25 * sample } else { known.max(sample) };
-        let waited = now.saturating_sub(ticket.since);
         if answered {
-            (candidate.silent_since, candidate.missed_at) = (now, None);
-        } else if candidate.silent_since <= ticket.since
-            && waited >= timeouts::sole_straggler_hedge(waited)
-        {
-            candidate.missed_at = Some(now);
+            candidate.silent_since = now;
         }
         candidate.pace = Some((pace, now));
         candidate.is_pace_believed = is_under_way;
@@ -243,8 +236,7 @@ impl Placement {
             self.late = Some((domain, now));
         }
         let late = self.late_since(began);
-        // A stripe that is queued behind one which has been given up would take longer still.
-        self.find(server).is_some_and(|it| late == Some(it.domain) || it.missed_at > Some(began))
+        self.find(server).is_some_and(|candidate| late == Some(candidate.domain))
     }
 
     /// Takes another writer's word that `server` is late.
@@ -375,17 +367,6 @@ mod tests {
     #[test]
     fn a_server_that_has_stopped_answering_gets_no_more() {
         assert_eq!(shares(after_answers(|_| 100).0, Duration::from_millis(700))[24], 0);
-    }
-
-    #[test]
-    fn stripes_behind_one_that_was_given_up_are_late_until_their_server_answers() {
-        let (mut placement, at) = (Placement::new(&cluster(10, 1), 0, 1), Duration::from_millis);
-        let [first, second, _, _] = [0, 0, 0, 1].map(|it| placement.started(ServerId(it), START));
-        assert!(!placement.is_late(ServerId(0), START, at(900)));
-        placement.ended(first, false, at(900));
-        assert!(placement.is_late(ServerId(0), START, at(900)));
-        placement.ended(second, true, at(950));
-        assert!(!placement.is_late(ServerId(0), START, at(950)));
     }
 
     #[test]
