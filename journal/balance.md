@@ -17,7 +17,7 @@ few seconds, with a hiccup of up to 0.3 s. The first dial between two machines t
 node's frames are late. The old code takes 69 to 75 s there with aggregators in the job, where the machines took 71 to 82.
 
 **The rig was wrong at first.** It charged the catalog's records as bulk, which beside stripes of 256 bytes stalled every server once a second. With 100 servers that
-made storms of hedges, which were chased for a while. Figures marked † are from then: that took about 3% of a server with 25 of them. All figures are virtual time, and none is from machines.
+made storms of hedges, which were chased for a while. Figures marked † are from then: that took about 3% of a server with 25 of them. All figures are virtual time, unless they say otherwise.
 
 ## Servers
 
@@ -40,7 +40,19 @@ and the last writer ended 2% and 1% after the median one. The last server's end 
 
 **Paces mislead a short save.** `long-queues` failed 6 of 48 seeds: what the last save had learned of equal disks was noise, and six windows leave no time to correct it.
 Forgetting paces when the writer is idle still failed 5, and believing one after eight writes failed 1. So the old rules hold until a writer has written twelve groups without a break.
-The figures above are from before that last step.
+The figures above are from before that last step. One seed then sent 1.131 and took 1.03 times the least, at a quarter of the length.
+
+**That step was made on a wrong guess, and `long-queues` still fails about one seed in 25.** The seed that was left failed in just the same way without any of this work. Since disks read back
+beside the writes, a save's time is that of its fullest disk, and a crawling server's few parts are rebuilt only once all others have sealed. The save after the fault then takes
+0.6 s more on average, and up to 1.3, where 1 is allowed.
+
+| tried | result |
+| --- | --- |
+| hedging at once the stripes behind one that was given up (in the history, and removed again) | that seed passed, but the mean of 16 stayed at 0.57 s. It was only another draw |
+| giving no short patience to a late server that has taken its whole share | one seed had lost 0.5 s to such a needless rebuild. The 33 seeds without a crawl then took 0.76 s more at worst, where it had been 1.02. Kept |
+| rebuilding a known late server's parts before the first seal | not built. It should save the second round, about 0.4 s |
+
+**On machines**, one run of the sixteenth at 9688b72b sent 1.129, and gave up 0.3% of its writes where it had been 6.1%. It ended with 4 s behind two slow nodes, which the servers' queues had held to the others' pace.
 
 ## Separate aggregators
 
@@ -66,7 +78,7 @@ At full length with those two faults and no very slow node, two seeds took 74 an
 | --- | --- |
 | freeing a window's stripes one by one, or streaming by stripes | Three times the windows gained nothing in the rig once waits were equal, and on machines a write took 59 ms where a pull took 320 |
 | taking the largest task of any queue first | It was built, and gained 4% with even nodes. Going by source does the same, and sees slow nodes |
-| smaller cells in the job, or holding back nodes that are ahead | Those cells cannot move, and the tail is 1 to 2% |
+| smaller cells in the job, or holding back nodes that are ahead | Those cells cannot move, and the rig's tail is 1 to 2%. On machines it was 6%, so holding back is the next thing to try |
 
 ## Two open bugs
 

@@ -231,7 +231,10 @@ fn until_hedge<'c>(
     let for_return =
         shortest_absence.map(|it| timeouts::restart_patience(cluster).saturating_sub(it));
     // The writers have waited for such a server already. The ranks' bytes are cheap to write again, unless the save is long.
-    let is_known = cost.is_from_ranks && answers.awaited().iter().all(|it| servers.was_late(*it));
+    // If it has taken its whole share, it was only the last of many long queues.
+    let was_late =
+        |server: &ServerId| servers.was_late(*server) && answers.has_small_share(*server);
+    let is_known = cost.is_from_ranks && answers.awaited().iter().all(was_late);
     let for_long_rebuild = answers.half_a_rebuild(cost).saturating_sub(cost.grace);
     let for_answer = match is_known {
         true => cost.grace / 4 + for_long_rebuild,

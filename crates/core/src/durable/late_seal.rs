@@ -165,6 +165,14 @@ impl<'a> Answers<'a> {
         (takers, each)
     }
 
+    /// Whether `server` has been given under three quarters of the usual share. One that has taken more has kept up.
+    pub fn has_small_share(&self, server: ServerId) -> bool {
+        let all: f64 = self.bytes.values().map(|bytes| *bytes as f64).sum();
+        self.bytes
+            .get(&server)
+            .is_none_or(|own| (*own as f64) < 0.75 * all / self.bytes.len() as f64)
+    }
+
     /// How long to wait for the next answer before hedging, when the question has taken `elapsed` so far.
     pub fn hedge_after(&self, elapsed: Duration, cost: HedgeCost) -> Duration {
         elapsed.max(cost.grace) + self.half_a_rebuild(cost)
@@ -218,6 +226,16 @@ mod tests {
         (late..16).for_each(|id| answers.answered(ServerId(id)));
         assert_eq!(answers.unconfirmed().len(), late.into());
         check(answers);
+    }
+
+    #[test]
+    fn only_a_server_that_has_fallen_behind_has_a_small_share() {
+        let part =
+            |(id, bytes)| Part { server: ServerId(id), object: object(1, 1), boot: Boot(0), bytes };
+        let parts = [(0, 18), (1, 58), (2, 62), (3, 66)].map(part);
+        let (cluster, parts) = (cluster(4, 1), parts.each_ref());
+        let answers = Answers::new(&cluster, 1, &parts);
+        assert_eq!([0, 1].map(|id| answers.has_small_share(ServerId(id))), [true, false]);
     }
 
     #[test]
