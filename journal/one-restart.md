@@ -43,6 +43,27 @@ The old code is 09a346f2. The new is from before lists were kept as repeats. Whe
 **So only a restart in order, and a wide transposed one, have become cheaper on one machine.** With so little for each node, a first restart in which bytes go everywhere costs a quarter to two fifths more than it did.
 That was not profiled. The likely cause is the first touch of slots, whose pages are small, in the leader and again in its rank. Pieces of 1 KB miss their aim, and leaders still have four fifths of that time.
 
+### On an idle machine
+
+5ba9d2ef and 55368eb4 ran in turn, three times each, as release builds. So these have every change between the two. `sheaf bench` gathered 4 GB from 24 nodes of 8 ranks on 19 servers, and restarted twice in each run.
+
+| range of six restarts | 5ba9d2ef | 55368eb4 |
+| --- | ---: | ---: |
+| shuffled: seconds | 1.69 to 2.22 | 1.55 to 1.67 |
+| the ranks' processor seconds | 30 to 41 | 19 to 20 |
+| bytes between nodes | 1.04 to 1.08 | 0.76 to 0.77 |
+| a node's peak, MiB | 257 to 266 | 186 to 206 |
+| in order, which exchanges nothing at this size: seconds | 1.20 to 1.45 | 1.30 to 1.61 |
+| the same through 12 separate aggregators | 1.28 to 1.66 | 1.38 to 1.64 |
+
+The slower restart of `bench/scripts/rig.py` is [still there](processor-time.md): 0.98 to 1.15 s against 1.32 to 1.83, leaving out each job's first. Its two nodes are not scattered to.
+All of it is in the transfer, with no revoked grant and no byte read twice, and it tends to grow from a job's first restart to its fourth. Its cause was not found.
+
+### On machines
+
+At a sixteenth of Cirrus-9, in order, one run of 9688b72b took 76.7 s, which is 1.52 times `bare`. It had taken 215.6. The servers were 85% busy, and are now the limit.
+Only 0.021 of the bytes crossed between nodes, so that pair of grids is a kind one. Of the reads, 8.8% were given up with no fault, and the servers sent 270 GB for 250. That is the next thing to mend.
+
 ## A cut link
 
 The simulator's `cut-link` cuts two of nine nodes apart for good, before a restart or within it. The aim is 5 s more, and a link's silence is 4 s.
@@ -75,4 +96,4 @@ So offers remain, and so do rounds above about 1.2 million pieces a node. Ranges
 
 ## Not measured
 
-Many machines, 1,024 nodes, 256 shuffled or in turn, 128 ranks a node, and one node beside ADIOS2.
+1,024 nodes, 256 shuffled or in turn, 128 ranks a node, and one node beside ADIOS2.
