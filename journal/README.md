@@ -165,6 +165,7 @@ Older entries use words that the code has since dropped:
 | reviews [1](review-1.md), [2](review-2.md), [3](review-3.md), [4](review-4.md), [5](review-5.md), [6](review-6.md), [7](review-7.md), [8](review-8.md), [9](review-9.md) | What people who wrote none of the code found |
 | [review-of-pins-resume-and-maps](review-of-pins-resume-and-maps.md) | What a tester found in pins, resuming, fill values, maps and Fortran's copies |
 | [review-of-commands-and-mixes](review-of-commands-and-mixes.md) | What a tester found in netCDF, copies and holds, in provisional closes and their proofs, and in sealed bulk |
+| [review-of-the-data-path](review-of-the-data-path.md) | What a tester found in layouts, the one restart, and the read-back beside the transfer |
 | [changed-tests](changed-tests.md) | Which of the tests that were replaced for 0.3 became weaker |
 | [one-shim](one-shim.md) | One shim that knows operations, and a script whose fault never fired has missed |
 | [one-checker](one-checker.md) | One checker of recorded histories, and where the scenarios of two others went |

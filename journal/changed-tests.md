@@ -829,3 +829,12 @@ The tasks of `slurm/rig.py` now meet at a fresh place in each launch. No check h
 | --- | --- | --- |
 | `no_flipped_bit_of_the_header_gives_cells_from_the_wrong_place`, which is new | it failed on three flips that are now refused. A fourth turns one byte of a record into a `short`, whose padded size is the same. That file is a valid one, so a change of type alone is now passed over. No second reader | **looser** |
 | `ranks_share_an_export_an_import_and_a_verification`, which is new | tasks whose arguments differ were refused, and now each succeeds by itself | another rule |
+
+## Reads after a restart
+
+None of these had a second reader. See [the review](review-of-the-data-path.md).
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `what_was_read_beside_the_writes_is_not_read_again_for_that_attempt_alone` | its server now winds down before it restarts | **looser** about work that is done again. `what_was_read_is_read_again_after_a_boot_that_did_not_wind_down` demands the opposite after a kill |
+| `restart_of_all_servers_leaves_no_room_for_a_save` | its paced writes need not fire, since a save that waits for its servers has none | the same verdict. It is in `open.txt` again, as failing sometimes |

@@ -5,8 +5,9 @@
 //! - A receipt is made only after what it speaks of has succeeded, and is in its file before a write or a seal is
 //!   answered. So a process that is killed loses nothing that it has answered.
 //! - Nothing waits for a sync of that file. A loss of power takes its end, which only means work done again.
-//! - Reads get their receipts only as the server winds down. A disk that fails may lose what it gave back before,
-//!   and takes no note of that. So after any other end, the next boot reads again.
+//! - A read's receipt shows that the stripe had reached the disk, which is enough for a seal. But a disk that fails
+//!   may lose what it gave back before, and takes no note of that. So the read-back counts only the reads that a
+//!   server has listed again as it wound down.
 //! - A call that is small and short gets no file. It is as quickly done again.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -68,6 +69,8 @@ pub struct Reading {
     /// The slots that have been written, and that no round has taken up.
     pub due: BTreeSet<u32>,
     pub read: BTreeSet<u32>,
+    /// The slots that an earlier boot has read, although that may no longer count.
+    pub proven: BTreeSet<u32>,
     /// Whether the object is sealed, and all of it has been read.
     pub is_done: bool,
     /// Held by whoever reads, so that no stripe is read twice.
@@ -94,10 +97,8 @@ impl State {
     }
 
     pub fn note_read(&mut self, id: ObjectId, slot: u32) {
-        if !self.is_irregular
-            && let Some(reading) = self.reading(id)
-        {
-            reading.read.insert(slot);
+        if !self.is_irregular && self.reading(id).is_some_and(|it| it.read.insert(slot)) {
+            self.add(&Receipt::Read(id, vec![slot]));
         }
     }
 
@@ -107,8 +108,9 @@ impl State {
         }
     }
 
-    /// Adds the receipts of all that has been read.
+    /// Lists again all the reads that still count, for the next boot.
     pub fn add_reads(&mut self) {
+        self.add(&Receipt::WindsDown);
         for (id, reading) in &self.objects {
             if reading.is_done {
                 Receipt::ReadAll(*id).append_to(&mut self.pending);
@@ -125,7 +127,7 @@ impl State {
 
     fn forget_reads(&mut self) {
         for reading in self.objects.values_mut() {
-            (reading.read, reading.is_done) = (BTreeSet::new(), false);
+            (reading.read, reading.proven, reading.is_done) = Default::default();
         }
     }
 }

@@ -4,8 +4,7 @@
 //!   is told how many bytes those are, and so knows if any is lacking: see [`sheaf_core::durable::BootsOfPart`].
 //! - A receipt does not show that a write has reached the disk. So such an object is sealed only once every
 //!   stripe has been read after a sync. One that fails becomes a [leftover](crate::leftovers).
-//! - The receipts are written anew before anything is served, so none speaks of a file that has gone. Those of
-//!   reads are left out, since this boot may see its disk fail.
+//! - The receipts are written anew before anything is served, so none speaks of a file that has gone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -31,6 +30,9 @@ use crate::server::Server;
 struct Account {
     open: BTreeMap<ObjectId, Trailer>,
     sealed: BTreeSet<ObjectId>,
+    proven: BTreeMap<ObjectId, BTreeSet<u32>>,
+    has_wound_down: bool,
+    /// The reads that were listed after that.
     read: BTreeMap<ObjectId, BTreeSet<u32>>,
     all_read: BTreeSet<ObjectId>,
 }
@@ -45,6 +47,7 @@ impl Account {
                 let mut stripes = earlier.map(|it| it.stripes).unwrap_or_default();
                 let is_new = added.stripes.keys().all(|slot| !stripes.contains_key(slot));
                 if !(follows && is_new && added.fits(geometry)) {
+                    self.proven.remove(&id);
                     self.read.remove(&id);
                     return;
                 }
@@ -55,14 +58,20 @@ impl Account {
                 self.open.remove(&id);
                 self.sealed.insert(id);
             }
-            Receipt::Read(id, slots) => self.read.entry(id).or_default().extend(slots),
-            Receipt::ReadAll(id) => _ = self.all_read.insert(id),
+            Receipt::Read(id, slots) => {
+                if self.has_wound_down {
+                    self.read.entry(id).or_default().extend(&slots);
+                }
+                self.proven.entry(id).or_default().extend(slots);
+            }
+            Receipt::ReadAll(id) => self.all_read.extend(self.has_wound_down.then_some(id)),
+            Receipt::WindsDown => self.has_wound_down = true,
         }
     }
 
     /// Opens in `objects` those whose files are still there, and gives all that still holds.
     fn resume(self, disk: &dyn Disk, geometry: Geometry, objects: &mut Objects) -> State {
-        let Self { open, sealed, read, all_read } = self;
+        let Self { open, sealed, proven, mut read, all_read, .. } = self;
         let is_sealed = |id: &ObjectId| matches!(find_sealed(disk, *id), Ok(Some(_)));
         let mut state = State::default();
         for (id, trailer) in open {
@@ -78,13 +87,15 @@ impl Account {
             state.sealed.insert(id);
             state.add(&Receipt::Sealed(id));
         }
-        for (id, slots) in read {
+        for (id, slots) in proven {
             if !all_read.contains(&id)
                 && (objects.knows(id) || is_sealed(&id))
                 && let Some(reading) = state.reading(id)
             {
                 reading.due = &reading.due - &slots;
-                reading.read = slots;
+                reading.read = read.remove(&id).unwrap_or_default();
+                reading.proven.clone_from(&slots);
+                state.add(&Receipt::Read(id, slots.into_iter().collect()));
             }
         }
         all_read.into_iter().filter(is_sealed).for_each(|id| state.note_all_read(id));
@@ -130,10 +141,14 @@ impl Server {
             }
             let is_complete = *boot == part.boot && *taken >= part.bytes;
             (open.is_unproven || part.boot == MIXED_BOOTS)
-                .then(|| (is_complete, stripes.keys().copied().collect()))
+                .then(|| (is_complete, BTreeSet::from_iter(stripes.keys().copied())))
         });
         let Ok(Some((is_complete, slots))) = found else { return };
         let turn = Turn::take(&self, part.object.attempt, part.object).await;
+        let proven =
+            |it: &Arc<Progress>| Some(it.state.lock().reading(part.object)?.proven.clone());
+        let proven = turn.progress.as_ref().and_then(proven).unwrap_or_default();
+        let slots = slots.difference(&proven).copied().collect();
         if is_complete && self.sync_and_read(&turn, slots, true).await.is_ok() {
             object.if_open(|open| open.is_unproven = false).ok();
         } else {

@@ -25,6 +25,8 @@ pub enum Receipt {
     Read(ObjectId, Vec<u32>),
     /// It has so read all of a sealed object.
     ReadAll(ObjectId),
+    /// It is ending in order, with a disk that works. The reads that follow are those that still count.
+    WindsDown,
 }
 
 impl Receipt {

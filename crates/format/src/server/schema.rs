@@ -103,7 +103,7 @@ impl Stored for Trailer {
     }
 }
 
-/// Just one of the first four fields is there.
+/// Just one of the first four fields is there, or else the last.
 #[derive(Message)]
 pub struct ReceiptSchema {
     #[prost(message, optional, tag = 1)]
@@ -121,6 +121,8 @@ pub struct ReceiptSchema {
     bytes_before: u64,
     #[prost(fixed32, repeated, tag = 7)]
     slots_read: Vec<u32>,
+    #[prost(bool, tag = 8)]
+    winds_down: bool,
 }
 
 impl Stored for Receipt {
@@ -142,6 +144,7 @@ impl Stored for Receipt {
                 ReceiptSchema { read: Some((*id).into()), slots_read: slots.clone(), ..blank }
             }
             Self::ReadAll(id) => ReceiptSchema { read_all: Some((*id).into()), ..blank },
+            Self::WindsDown => ReceiptSchema { winds_down: true, ..blank },
         }
     }
 
@@ -154,6 +157,7 @@ impl Stored for Receipt {
             (None, Some(id), None, None) => Ok(Self::Sealed(id.into())),
             (None, None, Some(id), None) => Ok(Self::Read(id.into(), receipt.slots_read)),
             (None, None, None, Some(id)) => Ok(Self::ReadAll(id.into())),
+            (None, None, None, None) if receipt.winds_down => Ok(Self::WindsDown),
             _ => Err(Malformed("kind of receipt")),
         }
     }

@@ -73,7 +73,8 @@ async fn what_was_read_is_read_again_after_a_boot_that_did_not_wind_down() {
         }
         rig.flip(&Kind::Open.name(object(0)), 7 * STRIPE, 3);
         let rig = rig.restart().await;
-        assert_eq!(rig.ask(Seal(vec![part(&rig, &boots)])).await.0.len(), 1);
+        assert_eq!(rig.ask(Seal(vec![part(&rig, &boots)])).await.0, []);
+        assert_eq!(read_back(&rig, object(0).attempt).await, [ServerError::Damaged]);
     }
 }
 
