@@ -33,10 +33,13 @@ impl UnreachableNodes {
     }
 
     /// Grants that fail together count as one failure. Gives the end of the rest from that node.
-    pub fn add(&mut self, node: NodeId, now: Duration) -> Duration {
+    ///
+    /// A grant that has waited for the node `since` some moment has served that much of the rest.
+    pub fn add(&mut self, node: NodeId, since: Duration, now: Duration) -> Duration {
         let rest = self.nodes.entry(node).or_default();
         if rest.until <= now {
-            *rest = Rest { failures: rest.failures + 1, until: now + rest_after(rest.failures) };
+            let until = (since + rest_after(rest.failures)).max(now + rest_after(0));
+            *rest = Rest { failures: rest.failures + 1, until };
         }
         rest.until
     }

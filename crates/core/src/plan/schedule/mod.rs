@@ -463,8 +463,8 @@ impl Schedule {
     /// the caller must withdraw and fence.
     pub fn could_not_reach(&mut self, epoch: Epoch, node: NodeId, now: Duration) -> Vec<Grant> {
         match self.running.get(&epoch) {
-            Some(&Grant { aggregator, task, .. }) if (self.needs)(task, node) => {
-                let until = self.aggregators[aggregator].unreachable.add(node, now);
+            Some(&Grant { aggregator, task, since, .. }) if (self.needs)(task, node) => {
+                let until = self.aggregators[aggregator].unreachable.add(node, since, now);
                 self.rests.insert((until, aggregator));
                 self.revoke(epoch).into_iter().collect()
             }

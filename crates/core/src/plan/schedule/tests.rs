@@ -200,6 +200,19 @@ fn a_full_store_ends_all_races_and_puts_off_the_next() {
     assert_eq!(grants(&mut schedule, at(32_000)), [(1, 0, 3)]);
 }
 
+#[test]
+fn a_grant_that_has_waited_long_for_a_node_has_served_its_rest() {
+    let mut schedule = Schedule::new(&[1], vec![vec![0]], 1, Epoch(0)).with_needs(|_, _| true);
+    let mut now = at(0);
+    for epoch in 1..=8 {
+        assert_eq!(grants(&mut schedule, now), [(0, 0, epoch)]);
+        now += at(4000);
+        let revoked = schedule.could_not_reach(Epoch(epoch), NodeId(0), now);
+        schedule.fenced(revoked[0]);
+        now += crate::timeouts::FIRST_AGGREGATOR_REST;
+    }
+}
+
 /// Aggregator `n` is on node `2n`, and has six tasks of that node and six of the next, in turn. Task `t` has the
 /// bytes of node `t % 4`.
 fn of_four_sources() -> Schedule {
