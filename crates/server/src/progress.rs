@@ -58,6 +58,8 @@ pub struct State {
     pub resumed: Vec<ObjectId>,
     /// Whether it writes parts of stripes, so that a stripe which has been read may yet change.
     pub is_irregular: bool,
+    /// Whether this is at least its third boot: see [`timeouts::reading_after_restarts`].
+    pub keeps_restarting: bool,
     writes: u32,
     /// Receipts that are not yet in the file.
     pending: Vec<u8>,

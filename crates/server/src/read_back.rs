@@ -168,7 +168,11 @@ impl Server {
         let mut due = Vec::new();
         for progress in self.all_progress() {
             let state = progress.state.lock();
-            if progress.began + round <= self.host.now() && !state.is_irregular {
+            let wait = match state.keeps_restarting {
+                true => timeouts::reading_after_restarts(&self.cluster),
+                false => round,
+            };
+            if progress.began + wait <= self.host.now() && !state.is_irregular {
                 let objects = state.objects.iter().filter(|(_, it)| is_due(it));
                 due.extend(objects.map(|(id, it)| (Reverse(it.due.len()), *id)));
             }

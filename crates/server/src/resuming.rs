@@ -14,7 +14,7 @@ use std::time::Duration;
 use sheaf_core::durable::MIXED_BOOTS;
 use sheaf_core::image::Part;
 use sheaf_core::message::server::ServerError;
-use sheaf_core::{AttemptId, ObjectId};
+use sheaf_core::{AttemptId, Boot, ObjectId};
 use sheaf_net::DiskAccess;
 
 use crate::disk::{Disk, if_present};
@@ -35,6 +35,8 @@ struct Account {
     /// The reads that were listed after that.
     read: BTreeMap<ObjectId, BTreeSet<u32>>,
     all_read: BTreeSet<ObjectId>,
+    /// Those that have taken its writes.
+    boots: BTreeSet<Boot>,
 }
 
 impl Account {
@@ -42,6 +44,7 @@ impl Account {
         match receipt {
             Receipt::Wrote { after, mut added } => {
                 let id = added.object;
+                self.boots.insert(added.boot);
                 let earlier = self.open.remove(&id).filter(|_| after.is_some());
                 let follows = earlier.as_ref().map(|it| (it.boot, it.taken)) == after;
                 let mut stripes = earlier.map(|it| it.stripes).unwrap_or_default();
@@ -71,9 +74,10 @@ impl Account {
 
     /// Opens in `objects` those whose files are still there, and gives all that still holds.
     fn resume(self, disk: &dyn Disk, geometry: Geometry, objects: &mut Objects) -> State {
-        let Self { open, sealed, proven, mut read, all_read, .. } = self;
+        let Self { open, sealed, proven, mut read, all_read, boots, .. } = self;
         let is_sealed = |id: &ObjectId| matches!(find_sealed(disk, *id), Ok(Some(_)));
         let mut state = State::default();
+        state.keeps_restarting = boots.len() > 1;
         for (id, trailer) in open {
             let length = disk.stat(&Kind::Open.name(id)).map(|stat| stat.length);
             let is_there = length.is_ok_and(|length| length >= trailer.offset(geometry));

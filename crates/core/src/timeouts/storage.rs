@@ -93,6 +93,12 @@ pub fn read_back_round(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 8
 }
 
+/// How long a server that keeps restarting within one save waits before it reads that back unasked. A kill voids
+/// what it has read, so it would otherwise spend each boot on the same stripes, and take few new ones.
+pub fn reading_after_restarts(cluster: &Cluster) -> Duration {
+    2 * restart_patience(cluster)
+}
+
 /// How long a server that is told to end may take to sync what it has.
 pub fn winding_down(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 2
