@@ -838,3 +838,9 @@ None of these had a second reader. See [the review](review-of-the-data-path.md).
 | --- | --- | --- |
 | `what_was_read_beside_the_writes_is_not_read_again_for_that_attempt_alone` | its server now winds down before it restarts | **looser** about work that is done again. `what_was_read_is_read_again_after_a_boot_that_did_not_wind_down` demands the opposite after a kill |
 | `restart_of_all_servers_leaves_no_room_for_a_save` | its paced writes need not fire, since a save that waits for its servers has none | the same verdict. It is in `open.txt` again, as failing sometimes |
+
+## Long queues
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `a_lost_or_crawling_server_adds_little_to_a_save_whose_disks_have_long_queues` | it held until the read-back moved beside the transfer. It is now expected to fail: up to three of its 48 seeds may have a crawling server add up to 1.5 s to the next save, where the limit is 1 s | **looser**, for [a regression that is open](no-phases.md#still-failing) |

@@ -149,3 +149,8 @@ So one commit, 09a346f2, was then built both ways. The same idle machine ran eac
 Nor did 09a346f2 show the slow restart, although it has the checksums: its 0.79 s lies within the range of 5ba9d2ef above. One thing is unexplained. The third restart
 of a run was the slowest in all six runs with 16 units, of this commit and the next, at 0.88 to 1.03 s. With one unit it took 0.78 to 0.90 s. That build always ran first.
 A later comparison with 5ba9d2ef, both with 16 units, showed [the slow restart again](processor-time.md#the-result-every-aim-is-missed). So its cause is in the code or in the benchmark, and is still to be found.
+
+## Eight units a crate
+
+With 16 units the command's code and data grew to 59.6 MB, of which 17.5 were further copies of functions that several units use. All of it counts towards a node's limit on memory,
+and `a_short_peak_past_any_limit_on_memory_fails_the_command` passed that by 0.06 MB. With eight units, a debug build of the command has 53.1 MB.

@@ -103,7 +103,12 @@ pub async fn behind_long_queues(world: &Arc<World>, host: &Host) {
     tracing::info!("TIMED: {description}");
     world.count(format!("timed {fault:?}"));
     if took > healthy + FOR_THE_FAULT || next > healthy + FOR_THE_NEXT_SAVE {
-        world.violate(Promise::Progress, description);
+        // This excuses nothing. It only names an open bug.
+        let is_known = matches!(fault, Fault::Crawl)
+            && took <= healthy + FOR_THE_FAULT
+            && next <= healthy + FOR_THE_NEXT_SAVE * 3 / 2;
+        let cause = if is_known { ", by rebuilding only after the read-back" } else { "" };
+        world.violate(Promise::Progress, description + cause);
     }
 }
 
