@@ -843,4 +843,4 @@ None of these had a second reader. See [the review](review-of-the-data-path.md).
 
 | test | what changed | verdict |
 | --- | --- | --- |
-| `a_lost_or_crawling_server_adds_little_to_a_save_whose_disks_have_long_queues` | it held until the read-back moved beside the transfer. It is now expected to fail: up to three of its 48 seeds may have a crawling server add up to 1.5 s to the next save, where the limit is 1 s | **looser**, for [a regression that is open](no-phases.md#still-failing) |
+| `a_lost_or_crawling_server_adds_little_to_a_save_whose_disks_have_long_queues` | it held until the read-back moved beside the transfer. It is now expected to fail: up to three of its 48 seeds may have a server that crawls or restarts add up to 1.5 s to the next save, where the limit is 1 s | **looser**, for [a regression that is open](no-phases.md#still-failing) |

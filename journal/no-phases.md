@@ -77,10 +77,13 @@ These were reasoned, and not built.
 ## Two things that the simulator found afterwards
 
 - **A server that is killed without end spent each boot on reading.** Once a kill [voided its reads](review-of-the-data-path.md), about 50 of 300 seeds of `timed-roll` were late, where its test allows 20.
-  Putting off the reading of resumed stripes for 8 s after any restart left 23, and made two seeds of `long-queues` late after a single restart. Putting off all unasked reading, and only from a save's third boot on, left 17.
+  Putting off the reading of resumed stripes for 8 s after any restart left 23, and made two seeds of `long-queues` late after a single restart. Putting off all unasked reading, and only from a save's third boot on, left 17. Together with receipts that serve for the seal, it leaves 8.
 - **An aggregator rested for 2 s after it had already waited 4 s for a silent node.** That made 2 of 200 seeds of `silent-node` late. The wait now counts as rest, and none is.
 
 ## Still failing
 
 Seed 32 of `long-queues`: the save after a disk has begun to crawl takes 1.05 s more than a healthy one, where 1 s is allowed. The crawling server has three parts. Its hedge can begin only once the others have read back,
-and with its new round it takes 0.57 s. A shorter wait for a server that writers have found late did not change that seed. Seeds 5 and 43 now show it, with 1.15 and 1.28 s. The test keeps its limit, and expects up to three such seeds, each within 1.5 s.
+and with its new round it takes 0.57 s. A shorter wait for a server that writers have found late did not change that seed. Other builds showed it in two seeds, with up to 1.28 s.
+
+Seed 36 has a second form. A server restarts, a rebuild of its share is begun and given up, and 117 objects are reclaimed during the next save. That save's transfer takes 6.84 s in place of 5.40,
+and it ends 1.03 s late. That the reclaiming is the cause has not been shown. The test keeps its limit, and expects up to three seeds of the two forms, each within 1.5 s.

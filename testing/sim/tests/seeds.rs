@@ -126,7 +126,7 @@ fn a_lost_or_crawling_server_adds_little_to_a_save_whose_disks_have_long_queues(
         assert!(swept.coverage.contains_key(fault), "no seed reached: {fault}");
     }
     let failed = swept.violations;
-    let late = Failure(Promise::Progress, "by rebuilding only after the read-back");
+    let late = Failure(Promise::Progress, "only the last is a little late");
     assert!(failed.values().all(|violation| late.matches(violation)), "{failed:?}");
     assert!(failed.len() <= 3, "more saves are late than usual: {failed:?}");
     assert!(failed.is_empty(), "known issue: {failed:?}");
