@@ -8,6 +8,7 @@ A second sixteenth goes first, to show what the rewrites gain on real links, and
 
 **The prediction**, written between the two: `bare` 62 s, the save in the job 90 s, its restart 105 s, with a lost server 98 s; separate aggregators with three faults 140 s, and their restart 175 s.
 That is the sixteenth's times and a fifth to a third more, for the slowest of 512 nodes and for tunnels that are made on first use. No call fails on default settings, and every target of time is missed.
+Only 500 machines could be had, so the same is predicted for 55% of the whole: 280 nodes and 217 servers.
 
 ## A sixteenth, after the rewrites
 
@@ -41,7 +42,7 @@ The first sixteenth's build had no link-time optimisation, so that has a part in
 | waiting for servers | **59**; | **39**; | 1; | 0; | **52**; |
 | waiting for nodes, or for both | 0; | 5; | **27**; | **23**; | 0; |
 | waiting to be asked | 3; **8** | 7; **15** | 12; **37** | 18; **55** | 9; **9** |
-| *Why the last were last* | two slower machines, by 4 s | one slower machine, and those that it read for | pulls from two slower machines | two waves, each with a tail | all took part in the rebuild |
+| *Why the last were last* | two slower machines, by 4 s | one slower machine; two others waited | pulls from two slower machines | two waves, each with a tail | all took part in the rebuild |
 
 | in the job | before | after |
 | --- | ---: | ---: |
