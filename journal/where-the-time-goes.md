@@ -10,6 +10,74 @@ A second sixteenth goes first, to show what the rewrites gain on real links, and
 That is the sixteenth's times and a fifth to a third more, for the slowest of 512 nodes and for tunnels that are made on first use. No call fails on default settings, and every target of time is missed.
 Only 500 machines could be had, so the same is predicted for 55% of the whole: 280 nodes and 217 servers.
 
+## 55% of the whole
+
+**The whole could not be had**: no cluster could have over 500 machines. This is the largest share that fits: 4,480 ranks on 280 two-core nodes, 217 one-core servers and three etcd members.
+The load is 2,187.5 GB that do not compress, in 269 million pieces. A node has the whole's load, and a server 0.8% more. Nothing here is a measurement of 4 TB.
+
+These are **virtual machines**, whose network is tunnels that run on their own cores. Each line is **one run** of a release build of 9c677f15, with the log of requests on.
+**No setting had to change**, and no machine was left out. Only `node_ports` was set, and buffers were mapped from files. No call failed, and both restarts found every byte right. The last save was not read by a restart.
+[0.2's whole](full-size.md) had 256 servers for 512 nodes, no encryption and no read-back, so its times do not compare with these. [The full tables](results/machines/full-0.3.md).
+
+**The limit is 50.5 s.** That is `bare`: with none of Sheaf's code, the nodes send the same bytes and their parity over TCP, and the servers write and sync them. Half of its nodes had returned at 43.8 s, and 90% at 46.4.
+It sends the other way than a restart does, and charges nothing for the hop to a separate aggregator.
+
+**In the job, all three calls are within twice the limit. With separate aggregators, neither is. Every target of time is missed, and what this size adds is almost all tail.**
+
+| | save, aggregators in the job | its restart, on another grid | save, 140 separate aggregators, three faults | its restart, with all three out | save in the job, a server lost at 48 s |
+| --- | --- | --- | --- | --- | --- |
+| **seconds; times the limit** | **84.6; 1.67** | **94.5; 1.87** | **156.2; 3.09** | **189.8; 3.76** | **75.6; 1.50** |
+| the target; the prediction; a sixteenth | 60; 90; 69.5 | 75; 105; 76.7 | 120; 140; 119.0 | 120; 175; 141.9 | 65; 98; 76.6 |
+| *Seconds until half, 90% and all had finished* | | | | | |
+| plan: the first request for data | 1.3, 1.6, 4.1 | 2.0, 3.1, 3.2 | 1.6, 1.7, 2.1 | 1.7, 3.1, 3.2 | 1.6, 1.8, 2.2 |
+| transfer: nodes | 56.7, 59.2, 72.4 | 73.5, 83.1, 93.3 | 69.3, 72.5, 118.9 | 158.9, 165.7, 188.8 | 56.5, 59.6, 70.6 |
+| transfer: nodes with an aggregator | | | 71.0, 96.2, 118.9 | 162.3, 170.6, 188.4 | |
+| transfer: servers | 59.7, 69.2, 70.7 | 79.0, 87.7, 89.7 | 87.1, 106.1, 115.0 | 165.1, 178.8, 185.0 | 61.6, 66.5, 68.3 |
+| seal: servers, with what was rebuilt | 60.5, 70.8, 83.1 | | 134.8, 139.6, 154.9 | | 73.1, 73.6, 74.0 |
+| read-back: servers' disks | 63.5, 69.9, 71.3 | | 135.2, 140.0, 155.1 | | 73.4, 74.0, 74.5 |
+| commit, and all ranks return | 84.5, 84.6, 84.6 | 94.5 | 156.2 | 189.8 | 75.6 |
+| *The typical request, and the slowest 1%* | | | | | |
+| a stripe's write or read, ms | 241; 740 | 128; 777 | 91; 356 | 75; 412 | 241; 705 |
+| between nodes, ms | | 8; 992, of 0.2 MB | 356; 3,889, of 14 MB | 75; 816, of 0.8 MB | |
+| a seal, ms; and the slowest | 95; 2,902; 7,701 | | 105; 992; 22,526 | | 87; 1,330; 1,697 |
+| a task, s | 13; 28 | 8; 21 | 4; 22 | 7; 34 | 13; 26 |
+| *Percent of the time, up to the 90%* | *nodes; servers* | *nodes; servers* | *aggregators; servers* | *aggregators; servers* | *nodes; servers* |
+| computing: Sheaf's own code | 7; 7 | 6; 6 | 8; 5 | 7; 3 | 7; 7 |
+| sending and writing: its system calls | 5; 8 | 5; 9 | 7; 6 | 7; 4 | 5; 8 |
+| sending: the tunnel's process | 10; 17 | 9; 23 | 16; 12 | 11; 11 | 10; 17 |
+| the rest of the kernel, mostly for the tunnel | 6; 25 | 13; 10 | 12; 18 | 15; 8 | 6; 26 |
+| stolen by the host | 9; 25 | 10; 20 | 15; 16 | 15; 10 | 12; 25 |
+| waiting for its disk | 0; 3 | 2; 1 | 0; 2 | 0; 2 | 0; 3 |
+| waiting for servers | **57**; | **28**; | 2; | 1; | **52**; |
+| waiting for nodes, or for both | 0; | 12; | **18**; | **23**; | 0; |
+| waiting to be asked | 5; **17** | 15; **31** | **23; 41** | **20; 62** | 7; **13** |
+| *Why the last were last* | three nodes with 50 to 62% stolen; then two servers' disks that stalled | two nodes with 55 and 60% stolen; most others waited | one node with 60% stolen; then a server's disk that stalled; then the rebuild | two waves, each with a tail; the last node was slower and had 1.4 times the bytes | a node with 54% stolen; then the rebuild |
+
+The three faults were an aggregator killed at 15 s, one paused at 23 s, and a server lost with its disk at 40 s.
+**Peak memory:** a separate aggregator took 177 MB of its 256, and a server 220 of its 512. A node's own could not be told from its mapped buffers.
+
+### What stands in the way
+
+| | the measurement | what to do |
+| --- | --- | --- |
+| **The servers' cores**, for the first 57 s of a save in the job | From 15 to 45 s they are 1% idle, and take 203 MB/s each, where `bare` gives them 270. Sheaf's own code has 8% of the core, and its system calls 10%. The rest is the tunnel, the kernel and the host | Give them less to do. Sheaf's own code is down to 0.43 s a GB, so little more can come from that |
+| **The slowest nodes**: 11 to 13 s in the job, and 46 s with separate aggregators | A node's bytes leave only through its own cores. With separate aggregators, 99% of the bytes were on the servers at 75 s. The last node sent 61 to 86 MB/s from the first second to the 119th. In the job, the last needed three times the median's processor time a byte | In the job, let a slow node's writes pass the others' queues: `bare` has such nodes too, and its tail is 4 s. For a node that is full throughout, only a cheaper byte helps |
+| **A stalled disk at the seal**: 11 s in one save, and 15 s in another | Such a disk is 90 to 100% busy and moves nothing. One seal took 7.7 s and one 22.5, where the typical one takes 0.1. All other machines were idle. The same save with no such stall, and a lost server to rebuild, was 9 s *faster* | Repeat a late server's work sooner. In the first save, the read-back then took 6,713 requests and 3 s, where the others took 216 and 0.2 s. That was not traced |
+| **The rebuild begins after the last node and the seal**: 4 s in the job, 21 s with separate aggregators | The server was lost at 40 s, and its rebuild began at 135 s, although the cluster had been over 85% idle since 75 s. It pulls from the nodes again, and 104 of its tasks lost a race | Rebuild during the tail |
+| **Two waves in a restart through separate aggregators** | Each wave begins with 15 to 30 s in which the nodes without an aggregator get almost nothing. From 75 to 120 s the servers send 4 to 28 MB/s, against 126 at best | Change how they coordinate. The waves are probably rounds of pages, which was not checked |
+| **A restart in the job starts slowly, and reads twice** | Its plan takes 5.5 s, and 1.8 at a sixteenth. With no fault, 7.7% of its reads are given up, so that servers whose cores are 92% busy read 5.5% more than is wanted. Its last 19 s move 1% of the bytes | Survey beside the first reads, and do not hedge where all servers are full |
+
+### What only this size has shown
+
+- **The steady rate holds, and the tail grows.** Half of the nodes finish a save in the job sooner than at a sixteenth, and with separate aggregators much sooner: at 69 s, against 101. The nodes' tail grows from 4 s to 13 in the job.
+- **Among 217 disks, some stall in every save.** Servers logged four such stalls, one and one. The longest, of about 25 s, was not logged as a hung disk.
+- **A stall of a node's own disk can fail a task.** While one node's disk stood still under its mapped buffers, a task there found six servers "silent for 4s" and gave up. It was granted again, and the restart succeeded. That the one caused the other is inferred.
+- **The catalog's machines are 30 to 40% busy**, without what is stolen, and 28% during `bare`, when no job runs. At a sixteenth it was about 10%. The cause was not traced, and 400 servers may double it.
+- **0.2's troubles did not return.** In the saves, our own faults caused the only four revocations that were not the end of a race. The first join took 2 s on default time-outs. But 0.2 met them on 771 machines, so this does not rule them out.
+
+**What we got wrong.** We predicted that everything would be a fifth to a third slower. `bare` was not slower at all, the calls in the job beat the prediction, and both with separate aggregators missed it.
+We also started 400 servers before we learnt that the nodes for them could not be had.
+
 ## A sixteenth, after the rewrites
 
 The shape and the settings are those of [the first sixteenth](#a-sixteenth-before-the-rewrites), on other virtual machines. Each line is **one run** of a release build: `bare` and the first two columns of 9688b72b, and the rest of 9c677f15.
