@@ -62,17 +62,17 @@ The three faults were an aggregator killed at 15 s, one paused at 23 s, and a se
 | --- | --- | --- |
 | **The servers' cores**, for the first 57 s of a save in the job | From 15 to 45 s they are 1% idle, and take 203 MB/s each, where `bare` gives them 270. Sheaf's own code has 8% of the core, and its system calls 10%. The rest is the tunnel, the kernel and the host | Give them less to do. Sheaf's own code is down to 0.43 s a GB, so little more can come from that |
 | **The slowest nodes**: 11 to 13 s in the job, and 46 s with separate aggregators | A node's bytes leave only through its own cores. With separate aggregators, 99% of the bytes were on the servers at 75 s. The last node sent 61 to 86 MB/s from the first second to the 119th. In the job, the last needed three times the median's processor time a byte | In the job, let a slow node's writes pass the others' queues: `bare` has such nodes too, and its tail is 4 s. For a node that is full throughout, only a cheaper byte helps |
-| **A stalled disk at the seal**: 11 s in one save, and 15 s in another | Such a disk is 90 to 100% busy and moves nothing. One seal took 7.7 s and one 22.5, where the typical one takes 0.1. All other machines were idle. The same save with no such stall, and a lost server to rebuild, was 9 s *faster* | Repeat a late server's work sooner. In the first save, the read-back then took 6,713 requests and 3 s, where the others took 216 and 0.2 s. That was not traced |
+| **A stalled disk at the seal**: 11 s in one save, and 15 s in another | Such a disk is 90 to 100% busy and moves nothing. One seal took 7.7 s and one 22.5, where the typical one takes 0.1. All other machines were idle. The same save with no stall at its seal, and a lost server to rebuild, was 9 s *faster* | Repeat a late server's work sooner. In the first save, the read-back then took 6,713 requests and 3 s, where the others took 216 and 0.2 s. That was not traced |
 | **The rebuild begins after the last node and the seal**: 4 s in the job, 21 s with separate aggregators | The server was lost at 40 s, and its rebuild began at 135 s, although the cluster had been over 85% idle since 75 s. It pulls from the nodes again, and 104 of its tasks lost a race | Rebuild during the tail |
 | **Two waves in a restart through separate aggregators** | Each wave begins with 15 to 30 s in which the nodes without an aggregator get almost nothing. From 75 to 120 s the servers send 4 to 28 MB/s, against 126 at best | Change how they coordinate. The waves are probably rounds of pages, which was not checked |
-| **A restart in the job starts slowly, and reads twice** | Its plan takes 5.5 s, and 1.8 at a sixteenth. With no fault, 7.7% of its reads are given up, so that servers whose cores are 92% busy read 5.5% more than is wanted. Its last 19 s move 1% of the bytes | Survey beside the first reads, and do not hedge where all servers are full |
+| **A restart in the job starts slowly, and reads twice** | Its plan takes 5.5 s, and 1.8 at a sixteenth. With no fault, 7.7% of its reads are given up, so that servers whose cores are 92% busy read 5.5% more than is wanted. Its last 19 s move under 1% of the bytes | Survey beside the first reads, and do not hedge where all servers are full |
 
 ### What only this size has shown
 
 - **The steady rate holds, and the tail grows.** Half of the nodes finish a save in the job sooner than at a sixteenth, and with separate aggregators much sooner: at 69 s, against 101. The nodes' tail grows from 4 s to 13 in the job.
 - **Among 217 disks, some stall in every save.** Servers logged four such stalls, one and one. The longest, of about 25 s, was not logged as a hung disk.
 - **A stall of a node's own disk can fail a task.** While one node's disk stood still under its mapped buffers, a task there found six servers "silent for 4s" and gave up. It was granted again, and the restart succeeded. That the one caused the other is inferred.
-- **The catalog's machines are 30 to 40% busy**, without what is stolen, and 28% during `bare`, when no job runs. At a sixteenth it was about 10%. The cause was not traced, and 400 servers may double it.
+- **The catalog's machines are 25 to 39% busy**, without what is stolen, and 28% during `bare`, when no job runs. At a sixteenth it was about 10%. The cause was not traced, and 400 servers may double it.
 - **0.2's troubles did not return.** In the saves, our own faults caused the only four revocations that were not the end of a race. The first join took 2 s on default time-outs. But 0.2 met them on 771 machines, so this does not rule them out.
 
 **What we got wrong.** We predicted that everything would be a fifth to a third slower. `bare` was not slower at all, the calls in the job beat the prediction, and both with separate aggregators missed it.
