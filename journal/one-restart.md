@@ -57,7 +57,7 @@ That was not profiled. The likely cause is the first touch of slots, whose pages
 | the same through 12 separate aggregators | 1.28 to 1.66 | 1.38 to 1.64 |
 
 The slower restart of `bench/scripts/rig.py` is [still there](processor-time.md): 0.98 to 1.15 s against 1.32 to 1.83, leaving out each job's first. Its two nodes are not scattered to.
-All of it is in the transfer, with no revoked grant and no byte read twice, and it tends to grow from a job's first restart to its fourth. Its cause was not found.
+All of it is in the transfer, with no revoked grant and no byte read twice. It [waits in TCP](processor-time.md#the-slower-restart-waits-in-tcp).
 
 ### On machines
 

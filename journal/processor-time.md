@@ -33,13 +33,38 @@ Each figure is the median of three calls.
 
 Receivers gain, and senders hardly do. The later commit also sums all bulk, which 5ba9d2ef did not do with encryption, and has every other change between the two.
 
-**The slower restart is not explained.** [The same gap](test-time.md#what-the-parallel-build-costs) was seen before these changes.
+**The slower restart was not explained at first.** [The same gap](test-time.md#what-the-parallel-build-costs) was seen before these changes.
 
 - The longer sleep of readers was suspected, since the gap is about one of them. A preloaded library counted the sleeps that ran out. There were none in four saves and restarts, and 266 with the old 20 ms.
 - TCP sent no probe of a closed window, so no sender stalled on one.
 - On a busy machine, four pairs of restarts side by side took 1.48, 0.93, 1.16 and 1.24 s with 09a346f2, and 1.32, 1.26, 1.12 and 0.94 s after. That shows nothing either way.
 
-The next step is the same script on an idle machine, for 5ba9d2ef, 09a346f2 and this.
+### The slower restart waits in TCP
+
+An idle machine, whose TCP uses BBR, ran the rig on 5ba9d2ef and d3574935 in turn. Both were built as the `quick` profile is. Each list is one job's four restarts, in seconds.
+A preloaded library changed the sockets.
+
+| | 5ba9d2ef | d3574935 |
+| --- | --- | --- |
+| as it is, on a disk | 0.90, 0.95, 1.02, 0.94 | 1.08, 1.59, 1.32, 1.56 |
+| again | 1.14, 1.02, 1.02, 1.04 | 1.52, 1.42, 1.37, 1.29 |
+| again | 1.08, 1.08, 1.05, 1.00 | 1.59, 1.83, 1.35, 1.95 |
+| a pause of 2 s before each restart | 1.02, 0.98, 1.12, 0.94 | 1.34, 1.48, 1.42, 1.16 |
+| servers' folders in memory | 0.67, 0.61, 0.62, 0.71 | 1.29, 1.17, 1.05, 0.94 |
+| Reno in place of BBR | 1.04, 1.04, 1.04, 1.05 | **0.90, 0.98, 0.96, 0.94** |
+| neither `MSG_MORE` nor `SO_RCVLOWAT` | | **0.99, 1.03, 1.01, 1.01** |
+| `trust_network = true` | | **0.84, 0.79, 0.83, 0.82** |
+
+**The gap needs BBR, encryption, and one or both of `MSG_MORE` and the reader's wake mark.** Taking away any of the three ended it, in one job each. Those two were only taken away together.
+A guess is that they delay packets or acknowledgements so that BBR paces a link too slowly. No socket's rate was looked at. Nor does this explain the gap that 56f6b6bf once showed, before sealed bulk.
+
+- It is not the disk, its queue, or work that a save leaves behind, such as reclaiming or reading back. The gap stays in memory and after a pause.
+  In a slow restart the disk read 1.8 to 1.9 GB and wrote 2 MB, as before, and a read took 7 to 8 ms against 9 to 12. So no scrub or hedge read much beside it.
+- It is not processor time or lost packets. The nodes' cores were 24 to 34% busy, against 50 to 58%. TCP sent 8 to 24 segments again, against 10 to 31.
+- It does not grow steadily from a job's first restart to its fourth.
+- A job with `SHEAF_LOG=sheaf_requests=trace` had not ended after over a minute, and was stopped. Whether Sheaf or the script around the rig hung is not known. A job that removes nothing was not run.
+
+The next step is to take away `MSG_MORE` alone, whose gain was never measured, and then the wake mark alone.
 
 ## What each change gains
 
