@@ -839,14 +839,11 @@ None of these had a second reader. See [the review](review-of-the-data-path.md).
 | `what_was_read_beside_the_writes_is_not_read_again_for_that_attempt_alone` | its server now winds down before it restarts | **looser** about work that is done again. `what_was_read_is_read_again_after_a_boot_that_did_not_wind_down` demands the opposite after a kill |
 | `restart_of_all_servers_leaves_no_room_for_a_save` | its paced writes need not fire, since a save that waits for its servers has none | the same verdict. It is in `open.txt` again, as failing sometimes |
 
-## Long queues
+`what_was_read_is_read_again_after_a_boot_that_did_not_wind_down` was changed again in 56fcd2d2. It now lets the seal pass, and expects the damage from the read-back. That is as safe only if the read-back always comes before the commit, which its second reader did not trace.
 
-| test | what changed | verdict |
+## Two changes that were undone
+
+| test | what was tried | verdict |
 | --- | --- | --- |
-| `a_lost_or_crawling_server_adds_little_to_a_save_whose_disks_have_long_queues` | it held until the read-back moved beside the transfer. It is now expected to fail: up to three of its 48 seeds may have a server that crawls or restarts add up to 1.5 s to the next save, where the limit is 1 s | **looser**, for [a regression that is open](no-phases.md#still-failing) |
-
-## A file that is written over and over
-
-| test | what changed | verdict |
-| --- | --- | --- |
-| `test_a_file_that_is_written_over_and_over_does_not_grow`, on servers | It asked that all the servers' files take under 3 times the file's size, and failed once in the whole suite. In 14 further runs the objects were always just the two kept checkpoints, at 2.70 times. The copies of the catalog took 0.19 to 0.295 more, of the 0.296 that were left. The failed run's files were not seen, and no earlier build was compared. Objects must now stay under 2.8 times, and the catalog under 0.5 | as strict for old passes, and **looser** for the catalog |
+| `a_lost_or_crawling_server_adds_little_to_a_save_whose_disks_have_long_queues` | 32b88ccc and d3574935 expected up to three of its 48 seeds to add up to 1.5 s, where the limit is 1 s | Its second reader refused that. It raised a fault test's limit for [a regression of our own](no-phases.md#still-failing), and would have hidden another. The test is as it was, and **fails** |
+| `test_a_file_that_is_written_over_and_over_does_not_grow`, on servers | It asks that the servers' files take under 3 times the file's size, and failed once in the whole suite. In 14 further runs the two kept checkpoints took 2.70 times, and the copies of the catalog 0.19 to 0.295 more, of the 0.296 that were left. b48df880 gave the catalog 0.5 | Its second reader refused that, since the failed run's files were not seen, and a leak in the catalog could hide. The test is as it was, and **can fail**. Compare the catalog's size after 8 and 32 passes, and with an earlier build |

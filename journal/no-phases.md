@@ -86,4 +86,5 @@ Seed 32 of `long-queues`: the save after a disk has begun to crawl takes 1.05 s 
 and with its new round it takes 0.57 s. A shorter wait for a server that writers have found late did not change that seed. Other builds showed it in two seeds, with up to 1.28 s.
 
 Seed 36 has a second form. A server restarts, a rebuild of its share is begun and given up, and 117 objects are reclaimed during the next save. That save's transfer takes 6.84 s in place of 5.40,
-and it ends 1.03 s late. That the reclaiming is the cause has not been shown. The test keeps its limit, and expects up to three seeds of the two forms, each within 1.5 s.
+and it ends 1.03 s late. That the reclaiming is the cause has not been shown. The test is unchanged, and fails.
+The likely remedy for the first form is to rebuild the parts of a server that is known to be late before the first seal. It has not been built.

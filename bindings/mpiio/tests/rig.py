@@ -233,15 +233,15 @@ class Rig(unittest.TestCase):
         self.eventually("the server had ended", lambda: has_ended(server["pid"]))
         shutil.rmtree(self.dir / server["dir"])
 
-    def stored_bytes(self, but=()):
-        """A file that has several names counts once. The folder's reserve is no file's. Names that begin as in `but` do not count."""
+    def stored_bytes(self):
+        """A file that has several names counts once. The folder's reserve is no file's."""
         if self.folder_format:
             walk = [it for it in os.walk(self.store) if not it[0].endswith(".sheaf/reserve")]
             paths = [Path(parent, name) for parent, _, names in walk for name in names]
         else:
             paths = self.dir.glob("data/server-*/*")
         sizes = {}
-        for path in (it for it in paths if not it.name.startswith(but)):
+        for path in paths:
             try:
                 found = path.lstat()
                 sizes[found.st_ino] = found.st_blocks * 512

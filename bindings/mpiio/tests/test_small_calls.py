@@ -72,11 +72,7 @@ class SmallCalls(Rig):
 
     def test_a_file_that_is_written_over_and_over_does_not_grow(self):
         size, _ = self.interleave(4, "alone", 50, passes=8)
-        # The two kept checkpoints take 2.7 times that on servers. Their copies of the catalog vary with the job's timing.
-        most, but = (3 * size, ()) if self.folder_format else (2.8 * size, ("catalog.",))
-        self.eventually("old passes were freed", lambda: self.stored_bytes(but) < most)
-        if but:
-            self.assertLess(self.stored_bytes() - self.stored_bytes(but), size / 2)
+        self.eventually("old passes were freed", lambda: self.stored_bytes() < 3 * size)
 
 
 class SmallCallsInFolder(SmallCalls):

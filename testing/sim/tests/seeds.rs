@@ -117,19 +117,9 @@ fn a_save_to_busy_servers_of_uneven_speed_sends_little_twice_and_keeps_all_busy(
     holds(Scenario::Uneven, 15, listed);
 }
 
-/// Two of its seeds show it.
 #[test]
-#[should_panic = "known issue"]
 fn a_lost_or_crawling_server_adds_little_to_a_save_whose_disks_have_long_queues() {
-    let swept = sweep(Scenario::LongQueues, common::seeds(48), None, usize::MAX);
-    for fault in ["timed Restart", "timed PowerLoss", "timed Isolation", "timed Crawl"] {
-        assert!(swept.coverage.contains_key(fault), "no seed reached: {fault}");
-    }
-    let failed = swept.violations;
-    let late = Failure(Promise::Progress, "only the last is a little late");
-    assert!(failed.values().all(|violation| late.matches(violation)), "{failed:?}");
-    assert!(failed.len() <= 3, "more saves are late than usual: {failed:?}");
-    assert!(failed.is_empty(), "known issue: {failed:?}");
+    holds(Scenario::LongQueues, 48, "timed Restart, timed PowerLoss, timed Isolation, timed Crawl");
 }
 
 #[test]

@@ -103,12 +103,7 @@ pub async fn behind_long_queues(world: &Arc<World>, host: &Host) {
     tracing::info!("TIMED: {description}");
     world.count(format!("timed {fault:?}"));
     if took > healthy + FOR_THE_FAULT || next > healthy + FOR_THE_NEXT_SAVE {
-        // This excuses nothing. It only names an open bug.
-        let is_known = matches!(fault, Fault::Crawl | Fault::Restart)
-            && took <= healthy + FOR_THE_FAULT
-            && next <= healthy + FOR_THE_NEXT_SAVE * 3 / 2;
-        let cause = if is_known { ", of which only the last is a little late" } else { "" };
-        world.violate(Promise::Progress, description + cause);
+        world.violate(Promise::Progress, description);
     }
 }
 
