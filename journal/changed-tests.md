@@ -847,3 +847,12 @@ None of these had a second reader. See [the review](review-of-the-data-path.md).
 | --- | --- | --- |
 | `a_lost_or_crawling_server_adds_little_to_a_save_whose_disks_have_long_queues` | 32b88ccc and d3574935 expected up to three of its 48 seeds to add up to 1.5 s, where the limit is 1 s | Its second reader refused that. It raised a fault test's limit for [a regression of our own](no-phases.md#still-failing), and would have hidden another. The test is as it was, and **fails** |
 | `test_a_file_that_is_written_over_and_over_does_not_grow`, on servers | It asks that the servers' files take under 3 times the file's size, and failed once in the whole suite. In 14 further runs the two kept checkpoints took 2.70 times, and the copies of the catalog 0.19 to 0.295 more, of the 0.296 that were left. b48df880 gave the catalog 0.5 | Its second reader refused that, since the failed run's files were not seen, and a leak in the catalog could hide. The test is as it was, and **can fail**. Compare the catalog's size after 8 and 32 passes, and with an earlier build |
+
+## Failures that are left as they are
+
+The whole suite ran on d3574935. No test was changed for these, and none was tried on an earlier build, so they may be regressions.
+
+- **Seed 571 of `old-racks`.** A join of six ranks waits 60 s for the only rank of one node. The log shows no fault at any node.
+- **Seed 741 of `old-disk`.** A call commits just before a server loses power, while the catalog has gone back. The job's next call fails after 30 s, because "the coordinator of attempt" 1 "was silent". No node has a fault.
+- **"The servers do not move"**, in the set-up of two `old_hosts_*` scripts. Five servers are killed, copied and started at new addresses. In 7 of 360 such moves, 30 or more at once, one never logged `server_moved`. In the two that were looked at, `sheaf status` was clean and a save succeeded.
+  The first guess was a claim that takes effect but is confirmed too late, and so is not logged. Logging the move when the next copy shows it left 2 of 240, and that path never ran, so the change was dropped. The server's debug log falls silent when the others move. A hang in `take_number` would fit, and has not been checked.
