@@ -375,6 +375,10 @@ impl Golden {
         let mut file = Vec::new();
         receipts.iter().for_each(|receipt| receipt.append_to(&mut file));
         assert_eq!(Vec::from_iter(Receipt::all_in(&self.read("receipts-file", &file))), receipts);
+        file.clear();
+        Receipt::WindsDown.append_to(&mut file);
+        let stored = self.read("receipt-of-winding-down", &file);
+        assert_eq!(Vec::from_iter(Receipt::all_in(&stored)), [Receipt::WindsDown]);
         self.check("stamp", stamp);
         self.check("trailer", trailer);
     }
