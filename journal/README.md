@@ -3,6 +3,7 @@
 Each file records one design decision: the problem, the options with their measurements, the choice, and our wrong guesses.
 Raw results are in [results/](results/), and each bug has a short entry in [bugs/](bugs/). An entry describes the code as it was then, and a later one may replace it.
 Some entries name commits that were later squashed into 00147736, and so are not in the history.
+The authors, testers, readers and reviewers that the entries mention were all language models.
 [The architecture](../docs/architecture.md) describes the code as it is now.
 
 Older entries use words that the code has since dropped:

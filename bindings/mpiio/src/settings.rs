@@ -23,6 +23,10 @@ extern "C" fn lateness_seconds() -> f64 {
     lateness.unwrap_or(timeouts::DEFAULT_LATENESS).as_secs_f64()
 }
 
+/// Whether the job gets its name by a broadcast in `MPI_Init`, and so needs no name service.
+///
+/// It is off because that broadcast waits in vain for a program of a coupled run that does not load the
+/// layer. Turn it on if all ranks load it, and an open is refused for lack of that service. See journal/job-names.md.
 #[c_function(on_panic = false)]
 extern "C" fn is_on_every_rank() -> bool {
     variables::switch(&environment, "SHEAF_EVERY_RANK") == Ok(Some(true))

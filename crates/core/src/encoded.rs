@@ -26,7 +26,8 @@ pub enum Compression {
     /// While that makes the save faster, and with cores that are idle.
     #[default]
     Auto,
-    /// Always, in order to take less room. See journal/compression.md for what it costs on fast storage.
+    /// Always. The fields of journal/compression.md then take 0.58 of their room. It is not the default
+    /// because it slows a save to fast storage. Use it where room is scarcer than time.
     On,
     /// Never.
     Off,

@@ -77,6 +77,9 @@ pub struct FolderOptions {
     /// The user's own `DIR/FILE` that is being imported, and so may be replaced while it has this stamp.
     pub adopts: Option<Stamp>,
     /// Whether `SHEAF_ENCRYPT` is off, so that bytes cross the network in the clear.
+    ///
+    /// That saves the cipher's processor time: see journal/processor-time.md. It is not the default because someone
+    /// on the wire could then read or change a checkpoint's bytes. Use it only if nobody else can reach the packets.
     pub trusts_network: bool,
 }
 

@@ -46,6 +46,7 @@ pub struct Settings {
     pub memory_group: Option<u128>,
     /// `SHEAF_SHARED_WINDOWS`, `true` or `false`: whether a node's ranks may map shared memory. It is
     /// for batch systems that count such memory once for each rank. Each node's leader decides.
+    /// It is on because windows then pass through no socket: see journal/shared-windows.md.
     pub shared_windows: bool,
     /// `SHEAF_INTERFACE`: the network on which a node's leader listens. By default it chooses.
     pub interface: Option<Interface>,
