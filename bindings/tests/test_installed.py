@@ -44,6 +44,9 @@ class Installed(ClusterTest):
         # OK or NO_MEMORY.
         self.assertIn(said, [f"{status} 0\n" * 4 for status in (0, 10)])
 
+    def test_the_reserve_has_room_for_the_state_of_a_large_task(self):
+        self.succeeds(f"cc {REPOSITORY}/bindings/tests/reserve_blocks.c {REPOSITORY}/bindings/mpiio/shim/reserve.c && ./a.out")
+
     def test_symbols_lie_beside_each_file_and_not_in_it(self):
         for file in PREFIX / "bin/sheaf", PREFIX / "lib/libsheaf.so.0", PREFIX / "lib/libsheaf_mpiio_mpich.so":
             self.assertNotRegex(self.succeeds(f"readelf -SW {file}"), r"\.symtab|\.debug_")

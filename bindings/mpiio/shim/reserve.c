@@ -1,7 +1,8 @@
 /* The layer's allocator: the system's, with a reserve for small blocks.
  *
  * A small allocation that fails ends the process, and a collective call needs several even in order
- * to tell the other ranks that it has failed. Large ones are checked, and get nothing from here.
+ * to tell the other ranks that it has failed. What grows with a call's input is checked. But a task's
+ * state is not, and is as large as the compiler makes it. So larger blocks have a reserve of their own.
  *
  * The linker sends all of this library's calls here, and nobody else's. A Rust allocator would not do,
  * since the standard library goes round that for the records of its threads.
@@ -19,13 +20,14 @@ void *__real_realloc(void *block, size_t size);
 int __real_posix_memalign(void **block, size_t alignment, size_t size);
 void __real_free(void *block);
 
-/* Blocks of a slab's size and more are asked for in ways that can fail. */
-enum { SLAB = 32 << 10, SLABS = 64, SMALLEST_BLOCK = 16, PAGE = 4096 };
+/* The first slabs are for blocks that are smaller than a slab. A larger one takes a run of the others. */
+enum { SLAB = 32 << 10, SHARED_SLABS = 64, SLABS = 96, SMALLEST_BLOCK = 16, LARGEST_BLOCK = 8 * SLAB, PAGE = 4096 };
 
 /* It takes no memory until it is touched. */
 static _Alignas(PAGE) char reserve[SLABS][SLAB];
 
-/* A slab's blocks have one size, a power of two. It can be given another once all are back. */
+/* A slab's blocks have one size, a power of two. It can be given another once all are back.
+ * Each slab of a run has only `block_size`, which is the whole run's. */
 static struct slab {
     size_t block_size, blocks_out;
     /* How many bytes at its start have been handed out, and a list of the blocks that are back. */
@@ -42,7 +44,7 @@ static struct slab *slab_of(const void *block) {
 
 static struct slab *slab_with_room(size_t block_size) {
     struct slab *idle = NULL;
-    for (struct slab *it = slabs; it < slabs + SLABS; it++) {
+    for (struct slab *it = slabs; it < slabs + SHARED_SLABS; it++) {
         bool has_room = it->returned || it->used < SLAB;
         if (it->block_size == block_size && has_room) return it;
         if (it->blocks_out == 0 && !idle) idle = it;
@@ -51,9 +53,19 @@ static struct slab *slab_with_room(size_t block_size) {
     return idle;
 }
 
-/* Null if the block is large, or the reserve is spent. */
+static void *take_run(size_t count) {
+    size_t idle = 0, end = SHARED_SLABS;
+    pthread_mutex_lock(&lock);
+    while (idle < count && end < SLABS) idle = slabs[end++].block_size ? 0 : idle + 1;
+    for (size_t i = end - idle; idle == count && i < end; i++) slabs[i].block_size = count * SLAB;
+    pthread_mutex_unlock(&lock);
+    return idle == count ? reserve[end - count] : NULL;
+}
+
+/* Null if the block is too large, or the reserve is spent. */
 static void *take(size_t size, size_t alignment) {
-    if (size >= SLAB || alignment > PAGE) return NULL;
+    if (size > LARGEST_BLOCK || alignment > PAGE) return NULL;
+    if (size >= SLAB) return take_run((size + SLAB - 1) / SLAB);
     size_t block_size = SMALLEST_BLOCK;
     while (block_size < size || block_size < alignment) block_size *= 2;
     void *block = NULL;
@@ -75,9 +87,13 @@ void __wrap_free(void *block) {
     struct slab *slab = slab_of(block);
     if (!slab) return __real_free(block);
     pthread_mutex_lock(&lock);
-    *(void **)block = slab->returned;
-    slab->returned = block;
-    slab->blocks_out--;
+    if (slab >= slabs + SHARED_SLABS) {
+        memset(slab, 0, slab->block_size / SLAB * sizeof *slab);
+    } else {
+        *(void **)block = slab->returned;
+        slab->returned = block;
+        slab->blocks_out--;
+    }
     pthread_mutex_unlock(&lock);
 }
 
