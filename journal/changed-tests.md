@@ -757,7 +757,7 @@ A tester of the servers' fixes read the first two of these. The third had no sec
 
 | test | what changed | verdict |
 | --- | --- | --- |
-| `a_leader_that_dies_while_it_waits_for_a_quorum_…`, and `known.rs` | it replayed seed 385 of `racks`, and knew the bug by that seed's exact time. It now runs `death-at-refusal`, a third of whose seeds show the bug, and the judge names the bug from its log of faults: a node died while servers were short, at least 10 s before the deadline, and the call ended within 30 s of that | the same bug, from any seed. **Looser** in that any seed of a sweep may meet it, within the same allowance of one in 1,000 |
+| `a_leader_that_dies_while_it_waits_for_a_quorum_…`, and `known.rs` | it replayed seed 385 of `racks`, and knew the bug by that seed's exact time. It now runs `death-at-refusal`, a third of whose seeds show the bug, and the judge names the bug from its log of faults: a node died while servers were short, at least 10 s before the deadline, and the call ended within 30 s of that | the same bug, from any seed. **Looser** in that any seed of a sweep may meet it, within the same allowance of one in 1,000. [Since narrowed](#two-checks-that-were-too-wide) |
 | the unit tests of `gather.rs` | their cluster now has its aggregators in the job, where cells are still of one size. A new test has the sizes for separate ones | the same assertions |
 
 ## Fill values that change
@@ -787,7 +787,7 @@ The tasks of `slurm/rig.py` now meet at a fresh place in each launch. No check h
 
 | test | what changed | verdict |
 | --- | --- | --- |
-| the simulator's excuse for rot | rot counted as a loss after the save only if it came after the save's first round of syncs. Now it also does if it has hit a synced object of that very save, which may have been read by then. Rot in what a save inherits is judged as before. No second reader | **looser**, by the rule that each stripe is read after its own sync |
+| the simulator's excuse for rot | rot counted as a loss after the save only if it came after the save's first round of syncs. Now it also does if it has hit a synced object of that very save, which may have been read by then. Its second reader found it too wide: it had no bound in time, and it excused the whole server, and so also rot there in what the save inherits | **looser**, and [since replaced](#two-checks-that-were-too-wide) |
 | `no_crash_breaks_a_promise` | it took every object that a new boot lists for sealed. A boot now lists the open objects that it has resumed too, so the test goes by the files' names. `whenever_a_boot_ends_a_seal_after_it_vouches_for_every_answered_write` covers those. No second reader | the same for sealed objects |
 | `two_short_outages_in_turn_leave_no_room` | it struck at the first read, which now comes in the first second. It also waits until eight ninths are written, and must hold | as late as before |
 | `silent-node`, `timed-silent-node` | the first gave a save 8 s to read back, and the second, which gave none, was expected to fail. Only the second is left, under the first's name, and it must hold | stricter |
@@ -853,6 +853,17 @@ None of these had a second reader. See [the review](review-of-the-data-path.md).
 The whole suite ran on d3574935. No test was changed for these, and none was tried on an earlier build, so they may be regressions.
 
 - **Seed 571 of `old-racks`.** A join of six ranks waits 60 s for the only rank of one node. The log shows no fault at any node.
-- **Seed 741 of `old-disk`.** A call commits just before a server loses power, while the catalog has gone back. The job's next call fails after 30 s, because "the coordinator of attempt" 1 "was silent". No node has a fault.
+- **Seed 741 of `old-disk`.** A call commits just before a server loses power, while the catalog has gone back. The job's next call fails after 30 s, because "the coordinator of attempt" 1 "was silent". No node has a fault. Both seeds have [since been fixed](fresh-seeds.md#after-the-redesign).
 - **"The servers do not move"**, in the set-up of two `old_hosts_*` scripts. Five servers are killed, copied and started at new addresses. In 7 of 360 such moves, 30 or more at once, one never logged `server_moved`. In the two that were looked at, `sheaf status` was clean and a save succeeded.
   The first guess was a claim that takes effect but is confirmed too late, and so is not logged. Logging the move when the next copy shows it left 2 of 240, and that path never ran, so the change was dropped. The server's debug log falls silent when the others move. A hang in `take_number` would fit, and has not been checked.
+
+## Two checks that were too wide
+
+Second readers found both. The new forms have had none.
+
+| check | what it allowed | now | verdict |
+| --- | --- | --- | --- |
+| the simulator's excuse for rot (`check/rot.rs`) | Any rot in a synced object of the save made its server one of the losses that parity covers, even before that stripe's read-back. That also hid rot in what the save inherits there. And so did any rot after the first round of syncs | The simulator notes each flipped byte, and each read of a disk. A byte of the save's own is excused only if it had been read before it flipped, and was not read again before a confirmation. Any other is excused only after the first round of syncs, as it first was. The checkpoint may name no object with a byte that is not excused, even on a server that counts as lost | stricter than both earlier forms. With `InheritsUnread`, which asks for no read-back, 85 of 100 seeds of the new `unread-rot` fail. Without it none of 300 does |
+| `LEADER_DIES_BEFORE_REFUSING` | the death of any node of the lane, at any time, and any outcome | The node must be that job's root, it must die during the call, and the call must end in a refusal | stricter. It still names all 25 of 100 seeds of `death-at-refusal` that fail |
+
+A read of the disk does not say who asked for it. So a byte that only a scrub or a rebuild has read counts as read back. If the read-back then comes, it must still catch the rot.

@@ -75,3 +75,14 @@ Each commit draws all seeds anew, so every run here was of fresh ones. They ran 
 | with pins and provisional closes | all tests of folders and of closes, about 25,000 seeds, at fa1f430f | 3 of `stuck-long-tasks` for thousands of files, and one each of `flat-user`, `flat-race` and `segments-closes`, whose causes are above |
 
 Two other rare causes turned up in about 24,000 seeds of `flat` and `segments`, so others are likely to be left. The tests on servers ran only on the first of these trees.
+
+## After the redesign
+
+The seeds that are named are those of da1aa088, on which the whole suite failed for the first two.
+
+| seeds | cause | fix | test |
+| --- | --- | --- | --- |
+| `old-racks`: 571 | The catalog went back to the rendezvous of an earlier run of the job. A recovery brought the new run's record back, and left that rendezvous. The root wrote its own again, which is no logged change, and a second rollback lost just that. The root then took the old one for its successor's, and never wrote again | A recovery removes every rendezvous. So one that lies beside a run's record is its own or a later one | `catalog/src/ledger/runs.rs` |
+| `old-disk`: 741 | A commit waited for its last copy while the catalog went back. The coordinator kept renewing its lease meanwhile, and so marked the restored attempt as renewed in the new incarnation. Then the copy came, and the call succeeded. Nobody renewed that lease again, and its lapse was taken for a death | A renewal beside a pending outcome does not vouch for the incarnation, so the lapse ends only that attempt | `catalog/src/ledger/outcomes.rs` |
+
+For the first, the root could instead have written its rendezvous again after every restart of the catalog. But then the root of a dead job that is still waiting would take the name from its successor.

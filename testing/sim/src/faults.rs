@@ -6,8 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use sheaf_core::ServerId;
 use sheaf_net::{DiskAccess, Step};
-use sheaf_server::format::Kind;
-use sheaf_server::{DiskFailure, STAMP};
+use sheaf_server::DiskFailure;
 
 use crate::fault_log::Effect;
 use crate::phase::{CurrentPhase, FAULT_COUNTS, Phase};
@@ -358,14 +357,7 @@ impl FaultInjector {
                 return self.cut_power(site, length).await;
             }
             DiskFault::Rot if self.log_loss(site, Effect::Rotted) => {
-                for _ in 0..=rng.skewed(16) {
-                    let file = disk.rot(rng.any()).unwrap_or_default();
-                    if file == STAMP {
-                        self.world.fault_log.note_rotted_stamp(site);
-                    } else if let Some((object, _)) = Kind::parse(&file) {
-                        self.world.fault_log.note_rotted_object(site, object.attempt);
-                    }
-                }
+                (0..=rng.skewed(16)).for_each(|_| self.world.rot.strike(&self.world, id));
                 return;
             }
             DiskFault::Wiped | DiskFault::Old | DiskFault::Rot => return,

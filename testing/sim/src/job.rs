@@ -17,7 +17,7 @@ use sheaf_net::{Host, Watched};
 
 use crate::Promise;
 use crate::check::{Call, Loan, check_durability, check_promptness, note_repairs};
-use crate::fault_log::{Assured, Effect, Ended, Span};
+use crate::fault_log::{Assured, Effect, Ended, Span, Writer};
 use crate::pattern::{Defect, File, Plan, Verb, add_overlaps, draw_layout, map_of};
 use crate::times::{OUTCOME_AFTER_DEATH, SILENCE};
 use crate::world::{Process, Site, Trigger, World};
@@ -146,6 +146,7 @@ impl Job {
             counts,
             is_computing,
         });
+        job.world.fault_log.note_root(lane, began, job.site(0));
         for rank in 0..job.nodes.len() {
             let name = format!("rank{rank}@{}", job.site(rank));
             let guard = RankGuard { job: job.clone(), has_calls_left: true };
@@ -308,7 +309,9 @@ impl Job {
             // A draft's revision is no checkpoint. The close reads all of the draft.
             let is_revision = plan.file.key().draft_owner().is_some();
             let read = if is_revision { Duration::ZERO } else { self.read_from(call.span) };
-            let assured = Assured { read, writer: Some(call.attempt), sealed: self.sealed_at() };
+            let writer = Some(Writer { attempt: call.attempt, lane: self.lane });
+            let assured =
+                Assured { read, writer: writer.filter(|_| !is_revision), sealed: self.sealed_at() };
             check_durability(world, host, &plan.file, call.attempt, assured);
             self.check_expiry(&call);
             let process = self.processes.lock()[rank].clone();

@@ -65,6 +65,8 @@ pub enum Scenario {
     LostRebuild,
     /// A few bits rot, and a save or a close then inherits them.
     InheritedRot,
+    /// A few bits rot in what a save has synced, before it has read them back.
+    UnreadRot,
     /// A great many aggregators die at once.
     DeadAggregators,
     /// A job shares the aggregators with others that each have a rank stopped.

@@ -128,6 +128,7 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
             return recovery::play(world, host, scenario).await;
         }
         Scenario::InheritedRot => return inherited_rot::play(world).await,
+        Scenario::UnreadRot => return inherited_rot::rot_before_read_back(world).await,
         Scenario::LostServer => return lost_server::play(world, host).await,
         Scenario::Uneven | Scenario::UnevenLong | Scenario::UnevenWide | Scenario::SlowSources => {
             return crate::scripted::uneven::play(world, scenario).await;

@@ -221,6 +221,13 @@ fn rot_is_not_inherited() {
 }
 
 #[test]
+fn rot_before_a_read_back_is_caught_by_it() {
+    holds(Scenario::UnreadRot, 100, "rot within the round of syncs, rebuilt");
+    // With this bug a save asks for no read-back at all.
+    catches(Scenario::UnreadRot, 100, InjectedBug::InheritsUnread, Promise::Durable);
+}
+
+#[test]
 fn aggregators_that_die_together_are_fenced_together() {
     holds(DeadAggregators, 100, "revoked");
 }

@@ -1,6 +1,5 @@
 //! The loop of reading, changing and swapping that every rule goes through.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -12,6 +11,7 @@ use sheaf_format::{Stored, checked};
 use sheaf_net::Backoff;
 
 use super::claim::{Claim, Contender};
+use super::own_attempts::prolong;
 use super::retry::key_was_changed;
 use super::transaction::{Denial, Transaction};
 use super::{Ledger, damage};
@@ -195,11 +195,15 @@ impl Ledger {
 
     /// Renews the lease of the attempt whose outcome is being recorded, if there is one. That is no
     /// logged change, so it is in no race with other jobs.
+    ///
+    /// It must not renew as the opener. The outcome may yet be given on the copies of a change that the catalog
+    /// has lost. The attempt then stays on its record, and that lease [must not prove a
+    /// death](sheaf_core::records::Run::note_lapse).
     async fn renew_while_deciding(&self) -> Result<(), CatalogError> {
         let Some(id) = self.deciding else { return Ok(()) };
         let keys = [Key::open(id.run).into()];
         let mut transaction = self.read_if_current(&keys).await?;
-        if self.own.renew(&mut transaction, id, &BTreeSet::new())? {
+        if prolong(&mut transaction, id)? {
             self.catalog.swap(&transaction.into_swap(&keys)).await?;
         }
         Ok(())

@@ -353,6 +353,52 @@ mod tests {
         }
     }
 
+    /// Servers that take so long to say that they have copied a change.
+    struct LateQuorum(Duration);
+
+    #[async_trait]
+    impl Replicas for LateQuorum {
+        fn cluster(&self) -> &str {
+            "cluster"
+        }
+
+        async fn replicate(
+            &self,
+            _: Replicate,
+            _: Option<&Policy>,
+            _: Copies,
+            _: Duration,
+        ) -> Replication {
+            tokio::time::sleep(self.0).await;
+            Replication { copies: Copies::Durable, ..Replication::default() }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_job_outlives_the_lease_of_a_commit_that_the_catalog_lost_while_it_was_copied() {
+        const LEASE: Duration = Duration::from_secs(30);
+        let host = Host::new(TestMachine::new(1));
+        let ledger = Ledger::new(&host, Arc::new(MemoryCatalog::default()));
+        let (id, file) = (AttemptId { run: RunId(1), call: Call(1) }, FileName::new("f").unwrap());
+        ledger.start_run("job", id.run, None).await.unwrap();
+        ledger.open(id, &file, Purpose::Save(Checkpoint(1)), LEASE).await.unwrap();
+        let open = ledger.open_attempts().await.unwrap().remove(0);
+        let go_back = |transaction: &mut Transaction| {
+            transaction.put(&Key::head(), &Head { recovery: 1, ..transaction.head()? });
+            transaction.put(&Key::run(id.run), &Run::new("job"));
+            transaction.put(&Key::open(id.run), &open);
+            Ok(())
+        };
+        let keys = keys_of(id.run, None);
+
+        let waiting = ledger.replicated_to(Arc::new(LateQuorum(LEASE / 2)), LEASE);
+        let commit = waiting.commit(id, &file, |_, _| Ok(Report::default()));
+        let (outcome, lost) = tokio::join!(biased; commit, ledger.try_change(&keys, go_back));
+        assert!(outcome.is_ok() && lost.is_ok());
+        assert!(ledger.open_attempts().await.unwrap()[0].renewals > 0);
+        assert_eq!(ledger.end_lapsed(id).await, Ok(None));
+    }
+
     /// Whether a rank that has lost its coordinator gets an outcome, while there is no quorum. The
     /// catalog's incarnation is 0, so any other that the rank may `recall` is from before a restart.
     async fn learns_outcome(recall: Recollection) -> bool {

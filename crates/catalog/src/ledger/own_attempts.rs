@@ -17,6 +17,11 @@ use crate::keys::Key;
 #[derive(Default)]
 pub(super) struct OwnAttempts(Mutex<BTreeMap<RunId, (Call, BTreeSet<Epoch>)>>);
 
+/// Renews a lease and says nothing else, as any process may. Says whether the attempt is open.
+pub(super) fn prolong(transaction: &mut Transaction, id: AttemptId) -> Result<bool, CatalogError> {
+    OwnAttempts::default().renew(transaction, id, &BTreeSet::new())
+}
+
 impl OwnAttempts {
     pub fn note_opened(&self, id: AttemptId) {
         if self.fences(id).is_none() {

@@ -17,14 +17,15 @@ use crate::{CatalogError, Selector};
 /// The most keys that are removed in one swap.
 const BATCH: usize = 4096;
 
-/// The records that a recovery replaces.
+/// The records that a recovery replaces. No copy has the rendezvous, which live roots write again. One that
+/// stayed could be older than a restored run, whose root would take it for its successor's.
 fn replaced() -> Vec<Selector> {
-    vec![Key::all_files(), Key::all_runs(), Key::all_open(), Key::all_log()]
+    vec![Key::all_files(), Key::all_runs(), Key::all_open(), Key::all_log(), Key::all_jobs()]
 }
 
 /// The records that it leaves, unless they are damaged.
 fn left() -> Vec<Selector> {
-    vec![Key::all_jobs(), Key::maintenance_owner().into(), Key::claim().into()]
+    vec![Key::maintenance_owner().into(), Key::claim().into()]
 }
 
 /// A recovery in progress. If another begins, every further step of this one fails.
@@ -129,8 +130,8 @@ impl Recovery<'_> {
         }
     }
 
-    /// Removes every file, run, open attempt and log entry. The attempts are not brought back: they
-    /// fail, since their fences and holds are lost.
+    /// Removes every file, run, rendezvous, open attempt and log entry. The attempts are not brought
+    /// back: they fail, since their fences and holds are lost.
     pub async fn clear(&self) -> Result<(), CatalogError> {
         let catalog = &self.ledger.catalog;
         let mut items = catalog.read(&replaced()).await?;

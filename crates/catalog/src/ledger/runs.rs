@@ -119,3 +119,34 @@ impl Ledger {
         self.read_if_current(&[Key::all_runs()]).await?.runs()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use sheaf_net::Host;
+    use sheaf_net::testing::TestMachine;
+
+    use super::*;
+    use crate::MemoryCatalog;
+
+    /// The catalog goes back to an earlier run, is recovered, and goes back to just after that recovery.
+    #[tokio::test(start_paused = true)]
+    async fn a_root_does_not_take_an_earlier_run_for_its_successor_after_a_recovery() {
+        let (earlier, run) = (RunId(1), RunId(2));
+        let host = Host::new(TestMachine::new(1));
+        let ledger = Ledger::new(&host, Arc::new(MemoryCatalog::default()));
+        ledger.start_run("job", earlier, Some("gone:1")).await.unwrap();
+        let recovery = ledger.begin_recovery().await.unwrap();
+        recovery.clear().await.unwrap();
+        recovery.restore(&[(Key::run(run).0, Run::new("job").encode().into())]).await.unwrap();
+        recovery.finish(&Default::default(), None, 0, 0, 0).await.unwrap();
+
+        let now = ledger.start_run("job", run, None).await.unwrap();
+        let lost = RecordedIn { incarnation: now.incarnation + 1, ..now };
+        assert_eq!(ledger.may_lack_rendezvous("job", run, lost).await, Ok(true));
+
+        ledger.start_run("job", RunId(3), Some("later:1")).await.unwrap();
+        assert_eq!(ledger.may_lack_rendezvous("job", run, lost).await, Ok(false));
+    }
+}

@@ -131,6 +131,11 @@ impl MemoryDisk {
 
     /// Silently flips one durable bit, if there is one, and names the file that it is in.
     pub fn rot(&self, seed: u64) -> Option<String> {
+        Some(self.rot_byte(seed)?.0)
+    }
+
+    /// As [`Self::rot`], and also gives the byte's offset and what it was.
+    pub fn rot_byte(&self, seed: u64) -> Option<(String, u64, u8)> {
         self.0.lock().folder.rot(&mut Rng(seed))
     }
 
@@ -211,7 +216,7 @@ impl Folder {
         self.files.values_mut().for_each(|file| file.crash(rng));
     }
 
-    fn rot(&mut self, rng: &mut Rng) -> Option<String> {
+    fn rot(&mut self, rng: &mut Rng) -> Option<(String, u64, u8)> {
         let files = self.names.iter().filter_map(|(name, at)| Some((name, self.files.get(at)?)));
         let writes: Vec<_> =
             files.flat_map(|(name, file)| file.durable.keys().map(move |at| (name, *at))).collect();
@@ -219,9 +224,11 @@ impl Folder {
         let name = name.clone();
         let write = self.file(&name).ok()?.durable.get_mut(&offset)?;
         let mut rotten = write.to_vec();
-        rotten[rng.below(write.len())] ^= 1 << rng.below(8);
+        let (bit, index) = (rng.below(8), rng.below(write.len()));
+        let sound = rotten[index];
+        rotten[index] ^= 1 << bit;
         *write = rotten.into();
-        Some(name)
+        Some((name, offset + index as u64, sound))
     }
 
     fn used(&self) -> u64 {

@@ -4,7 +4,7 @@
 //! everywhere, and as many failure domains are lost as parity should cover. The image must read as
 //! the model says, and every other server must have all its parts, so that any choice would do.
 //! A disk that had failed before the confirmation is not copied, and does not count as a loss.
-//! Nor does rot that was there before the save began.
+//! Nor does rot that the save [should have caught](super::rot).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,6 +18,7 @@ use sheaf_core::{AttemptId, ServerId};
 use sheaf_net::{Budget, Host};
 use sheaf_store::{Image, Reader, SegmentReader, Servers};
 
+use super::rot::Place;
 use crate::Promise;
 use crate::fault_log::Assured;
 use crate::pattern::File;
@@ -60,6 +61,11 @@ pub fn read_after_losses(
         return None;
     }
     let (cluster, mut domains) = (&world.cluster, world.fault_log.losses_after(assured));
+    for server in world.rot.after_read_back(assured) {
+        world.count("rot after a read-back");
+        domains.extend(world.fault_log.domain(Site::Server(server)));
+    }
+    let rotten = world.rot.before_read_back(world, assured);
     while domains.len() < cluster.parity.into() {
         domains.extend(world.fault_log.domain(rng.pick(&world.servers())));
     }
@@ -86,7 +92,7 @@ pub fn read_after_losses(
     let (sender, mut read) = oneshot::channel();
     let record = copy.run(|host| async move {
         host.sleep(Duration::from_millis(20)).await;
-        match read_back(&inside, &host, &root, &extents, &lost).await {
+        match read_back(&inside, &host, &root, &extents, &lost, &rotten).await {
             Ok(bytes) => _ = sender.send(bytes),
             Err(why) => {
                 inside.violate(Promise::Durable, format!("without servers {lost:?}: {why}"))
@@ -104,11 +110,15 @@ async fn read_back(
     root: &Root,
     extents: &Extents,
     lost: &BTreeSet<ServerId>,
+    rotten: &BTreeSet<Place>,
 ) -> Result<Vec<u8>, Box<dyn std::error::Error>> {
     let servers = Servers::new(host, &world.cluster, 0, 1);
     let reader = Reader::new(&servers, lost.clone());
     let manifest = reader.manifest(root).await?;
-    let parts = manifest.parts().into_iter().chain(root.parts.iter().copied());
+    let parts = Vec::from_iter(manifest.parts().into_iter().chain(root.parts.iter().copied()));
+    if let Some(part) = parts.iter().find(|part| rotten.contains(&(part.server, part.object))) {
+        return Err(format!("{part:?} had rotted before it was read back").into());
+    }
     if manifest
         .parts()
         .iter()
@@ -116,7 +126,8 @@ async fn read_back(
     {
         world.count("saved to a borrowed server");
     }
-    let lacking = servers.scrub(parts.filter(|part| !lost.contains(&part.server))).await;
+    let lacking =
+        servers.scrub(parts.into_iter().filter(|part| !lost.contains(&part.server))).await;
     if !lacking.is_empty() {
         return Err(format!("it also lacks {lacking:?}").into());
     }

@@ -18,7 +18,7 @@ use sheaf_core::message::aggregator::{PassOn, RunTask, Task};
 use sheaf_core::message::post::Relay;
 use sheaf_core::message::rank::{RunStrand, StrandWork};
 use sheaf_core::plan::NodeSet;
-use sheaf_core::{AttemptId, ByteRange, Epoch, timeouts};
+use sheaf_core::{AttemptId, ByteRange, Epoch, ServerId, timeouts};
 use sheaf_net::Frame;
 use sheaf_server::format::Kind;
 use sheaf_server::{Disk, Space, Stat};
@@ -38,7 +38,7 @@ struct Epochs {
 }
 
 /// The request in a frame, if it is one of this kind.
-fn request<R: Request>(frame: &Frame) -> Option<R> {
+pub(super) fn request<R: Request>(frame: &Frame) -> Option<R> {
     let (body, [tag, kind, ..]) = frame.head.split_last_chunk::<10>()?;
     ((*tag, *kind) == (0, R::KIND)).then(|| decode(body).ok())?
 }
@@ -142,9 +142,10 @@ impl Fences {
     }
 }
 
-/// A disk whose writes are checked against the fences.
+/// A disk whose writes are checked against the fences, and whose reads are noted.
 pub struct WatchedDisk {
     pub world: Arc<World>,
+    pub server: ServerId,
     pub disk: Arc<dyn Disk>,
 }
 
@@ -166,7 +167,9 @@ impl Disk for WatchedDisk {
 
     fn read(&self, name: &str, offset: u64, length: u64) -> io::Result<Bytes> {
         self.world.charge_disk(length);
-        self.disk.read(name, offset, length)
+        let bytes = self.disk.read(name, offset, length)?;
+        self.world.rot.note_read(self.server, name, ByteRange::at(offset, length));
+        Ok(bytes)
     }
 
     forward! {

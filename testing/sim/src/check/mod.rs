@@ -7,6 +7,7 @@ mod folder;
 mod history;
 mod loan;
 mod repaired;
+mod rot;
 mod users_files;
 
 pub use durable::{check_durability, read_after_losses};
@@ -16,4 +17,5 @@ pub use folder::{check_copy, examine, read_back};
 pub use history::{Call, History, Image, check_promptness};
 pub use loan::Loan;
 pub use repaired::note_repairs;
+pub use rot::Rot;
 pub use users_files::UsersFiles;

@@ -85,8 +85,8 @@ pub struct FaultLog {
     failed_disks: Mutex<BTreeMap<ServerId, Duration>>,
     /// A server for each bit that has flipped in its stamp.
     rotted_stamps: Mutex<Vec<Site>>,
-    /// For each bit that has flipped in a synced object, its server and the attempt that wrote it.
-    rotted_objects: Mutex<Vec<(Site, AttemptId)>>,
+    /// The node of each job's rank 0, by its lane and its beginning.
+    roots: Mutex<BTreeMap<(usize, Duration), Site>>,
 }
 
 /// Up to when a save must have noticed the losses of its servers. A later loss is one of those that its
@@ -96,9 +96,16 @@ pub struct Assured {
     /// For rot. A save reads what it inherits once, after its first round of syncs.
     pub read: Duration,
     /// The save, if it has just ended. It reads each of its own stripes once, after the first sync of that stripe.
-    pub writer: Option<AttemptId>,
+    pub writer: Option<Writer>,
     /// For all else.
     pub sealed: Duration,
+}
+
+/// A save that reads back what it writes, and the lane of its job.
+#[derive(Clone, Copy)]
+pub struct Writer {
+    pub attempt: AttemptId,
+    pub lane: usize,
 }
 
 /// When one call and its job began, and in which lane.
@@ -122,7 +129,7 @@ impl FaultLog {
             starts: Mutex::default(),
             failed_disks: Mutex::default(),
             rotted_stamps: Mutex::default(),
-            rotted_objects: Mutex::default(),
+            roots: Mutex::default(),
         }
     }
 
@@ -238,9 +245,9 @@ impl FaultLog {
         self.rotted_stamps.lock().push(site);
     }
 
-    /// Notes that a bit has flipped in what `writer` has had synced.
-    pub fn note_rotted_object(&self, site: Site, writer: AttemptId) {
-        self.rotted_objects.lock().push((site, writer));
+    /// Notes the node whose leader coordinates the job that `began` in `lane`.
+    pub fn note_root(&self, lane: usize, began: Duration, node: Site) {
+        self.roots.lock().insert((lane, began), node);
     }
 
     /// Whether both copies of a server's stamp may have rotted, without which it does not start.
@@ -255,10 +262,8 @@ impl FaultLog {
 
     /// The failure domains that may have lost something of a checkpoint, although it was `assured`.
     pub fn losses_after(&self, assured: Assured) -> BTreeSet<Domain> {
-        let rotted = self.rotted_objects.lock();
-        let has_hit_writer = |site| assured.writer.is_some_and(|it| rotted.contains(&(site, it)));
         self.domains(|fault| match fault.effect {
-            Effect::Rotted => fault.from >= assured.read || has_hit_writer(fault.site),
+            Effect::Rotted => fault.from >= assured.read,
             Effect::Lost => fault.from >= assured.sealed,
             _ => false,
         })

@@ -156,18 +156,23 @@ impl FaultLog {
             && self.time_with_only_slow_aggregators(entered, now) >= now.saturating_sub(deadline)
     }
 
-    /// Whether a call in `span` has missed its `deadline` only by waiting for a node that died while too few
-    /// servers were left, and before a refusal was due. This excuses nothing. It only names an open bug.
+    /// Whether a call in `span` was refused, and has missed its `deadline` only by waiting for its root's node.
+    /// That must have died in the call, while too few servers were left, and before the refusal was due.
+    /// This excuses nothing. It only names an open bug.
     pub fn is_late_for_death_before_refusal(
         &self,
         span: Span,
+        ending: Ended,
         deadline: Duration,
         now: Duration,
     ) -> bool {
-        let is_death = |fault: &&LoggedFault| fault.effect == Effect::Fatal && span.has(fault.site);
+        let root = self.roots.lock().get(&(span.lane, span.job_began)).copied();
+        let is_death = |it: &&LoggedFault| it.effect == Effect::Fatal && Some(it.site) == root;
         let deaths = Vec::from_iter(self.all.lock().iter().filter(is_death).map(|it| it.from));
         deaths.into_iter().any(|death| {
-            death + SPARE_AT_REFUSAL <= deadline
+            matches!(ending, Ended::Refused)
+                && death >= span.call_began
+                && death + SPARE_AT_REFUSAL <= deadline
                 && now <= death + OUTCOME_AFTER_DEATH
                 && self.is_short_at(death, Some(span.lane))
         })
@@ -293,16 +298,20 @@ mod tests {
 
     #[test]
     fn only_a_death_that_explains_a_late_refusal_is_named_for_it() {
-        let is_named = |failed_servers: u16, death: u32, now: u32| {
+        let is_named_if = |node, ending, failed_servers: u16, death: u32, now: u32| {
             let log = FaultLog::new(Arc::new(plain_cluster(8, 2, 1, 64)));
             let began = Duration::ZERO;
             for id in 0..failed_servers {
                 log.add(Site::Server(ServerId(id)), Effect::Impaired, began, FOR_EVER);
             }
-            log.add(Site::Node { lane: 0, node: 0 }, Effect::Fatal, death * SECOND, began);
+            log.note_root(0, began, Site::Node { lane: 0, node: 0 });
+            log.add(Site::Node { lane: 0, node }, Effect::Fatal, death * SECOND, began);
             let span = Span { lane: 0, job_began: began, call_began: began, is_join: false };
-            log.is_late_for_death_before_refusal(span, REFUSAL, now * SECOND)
+            log.is_late_for_death_before_refusal(span, ending, REFUSAL, now * SECOND)
         };
+        let is_named = |servers, death, now| is_named_if(0, Ended::Refused, servers, death, now);
+        assert!(!is_named_if(1, Ended::Refused, 2, 38, 61), "it was not the root's node");
+        assert!(!is_named_if(0, Ended::Otherwise, 2, 38, 61), "the call was not refused");
         assert!(is_named(2, 38, 61));
         assert!(!is_named(1, 38, 61), "enough servers were left");
         assert!(!is_named(2, 38, 69), "the death does not explain so long a wait");

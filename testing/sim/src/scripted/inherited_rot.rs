@@ -6,15 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_coordinator::OpenFlags;
-use sheaf_core::Checkpoint;
+use sheaf_core::{Checkpoint, ServerId};
+use sheaf_net::Step;
 use sheaf_server::STAMP;
 
-use super::{run, save};
+use super::{next_seal, run, save};
 use crate::fault_log::Effect;
 use crate::owner::{Ending, Owner};
 use crate::pattern::{File, Plan, Verb};
 use crate::times::SECOND;
-use crate::world::{Site, World};
+use crate::world::{Condition, Site, Trigger, World};
 
 pub async fn play(world: &Arc<World>) {
     let file = File::dense("climate", 48 * world.cluster.stripe);
@@ -35,16 +36,36 @@ pub async fn play(world: &Arc<World>) {
     owner.end(Ending::Commit).await;
 }
 
-async fn rot(world: &World) {
-    let rng = &world.rng;
-    let id = rng.pick(&world.cluster.servers).id;
-    world.fault_log.add(Site::Server(id), Effect::Rotted, world.now(), Duration::ZERO);
-    for _ in 0..rng.within(1..=4) {
-        if world.disk(id).rot(rng.any()).is_some_and(|name| name == STAMP) {
-            world.fault_log.note_rotted_stamp(Site::Server(id));
+/// Bits rot in a save's first objects, which are synced and have yet to be read back. Perhaps another server
+/// holds the round of syncs up meanwhile.
+pub async fn rot_before_read_back(world: &Arc<World>) {
+    let rot_once_synced = async {
+        let mut servers = world.cluster.servers.clone();
+        world.rng.shuffle(&mut servers);
+        if world.rng.one_in(2) {
+            next_seal(world).await;
+            return flip_bits(world, servers[0].id);
         }
-    }
+        world.triggers.wait_for(Trigger::Step(Step::ServerSealing), 0).await;
+        let (slow, delay) = (Site::Server(servers[1].id), SECOND / 10);
+        world.fault_log.add(slow, Effect::Paused, world.now(), delay);
+        let _hung = world.impose(&[Condition::Hung(slow, None)]);
+        world.sleep(delay).await;
+        world.count("rot within the round of syncs");
+        flip_bits(world, servers[0].id);
+    };
+    let file = File::dense("climate", 48 * world.cluster.stripe);
+    tokio::join!(biased; rot_once_synced, save(world, &file, 1));
+}
+
+async fn rot(world: &World) {
+    flip_bits(world, world.rng.pick(&world.cluster.servers).id);
     world.sleep(SECOND).await;
+}
+
+fn flip_bits(world: &World, id: ServerId) {
+    world.fault_log.add(Site::Server(id), Effect::Rotted, world.now(), Duration::ZERO);
+    (0..world.rng.within(1..=4)).for_each(|_| world.rot.strike(world, id));
 }
 
 async fn rot_stamp(world: &World) {

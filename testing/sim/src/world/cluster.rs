@@ -198,7 +198,8 @@ impl World {
         host: &Host,
         id: ServerId,
     ) -> Result<Arc<sheaf_server::Server>, SheafError> {
-        let disk = Arc::new(WatchedDisk { world: self.clone(), disk: self.disk(id).mount() });
+        let disk =
+            Arc::new(WatchedDisk { world: self.clone(), server: id, disk: self.disk(id).mount() });
         let (cluster, ledger) = (self.cluster.clone(), self.ledger(host));
         sheaf_server::Server::start(host, cluster, id, disk, ledger).await
     }

@@ -30,7 +30,7 @@ pub use self::folder::{
     Actor, Caching, ClientFault, Copying, Damage, Directory, Inode, LONGEST_DELAY, Lustre, Mishap,
     Node, ROOT, Removal, Room, STUCK, StuckTarget, Tree, User, has_whole_block,
 };
-use crate::check::{Fences, History};
+use crate::check::{Fences, History, Rot};
 use crate::fault_log::FaultLog;
 use crate::rng::SharedRng;
 pub use crate::site::Site;
@@ -50,6 +50,7 @@ pub struct World {
     pub fault_log: FaultLog,
     pub fences: Fences,
     pub history: History,
+    pub rot: Rot,
     /// Whether drawn jobs have few ranks and large files, and often repeat a layout.
     pub has_large_shares: AtomicBool,
     /// Whether drawn jobs have many nodes, always gather, and often read.
@@ -81,6 +82,7 @@ impl World {
             folder: Default::default(),
             fences: Default::default(),
             history: Default::default(),
+            rot: Default::default(),
             has_large_shares: Default::default(),
             has_many_nodes: Default::default(),
             copies: Default::default(),

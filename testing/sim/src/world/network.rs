@@ -229,6 +229,7 @@ impl sheaf_net::Sender for Sender {
             tracing::trace!("to {}: {label:?}, {} bytes", outward.to, frame.bulk_len());
             world.executor.trace(checksum(&frame.head).into());
             world.fences.overhear(world, frame, &mut self.first_grant);
+            world.rot.overhear(outward.from, frame);
             world.note_sent([outward.from, outward.to], frame);
             world.triggers.fire(Trigger::Frame, process);
         }

@@ -10,7 +10,7 @@ pub const CRAWLING_AGGREGATOR: Failure =
 
 /// The same holds for this.
 pub const LEADER_DIES_BEFORE_REFUSING: Failure =
-    Failure(Promise::Progress, "too long, after a node died just before the refusal");
+    Failure(Promise::Progress, "too long, after its leader died just before the refusal");
 
 /// The open bugs that random faults meet now and then. Each has a test that is expected to fail.
 const OPEN_BUGS: [Failure; 2] = [CRAWLING_AGGREGATOR, LEADER_DIES_BEFORE_REFUSING];

@@ -286,8 +286,8 @@ pub fn check_promptness(world: &World, span: Span, entered: Duration, ending: En
     {
         let cause = if world.fault_log.is_late_for_crawling_aggregator(entered, deadline, now) {
             ", with no aggregator but one that crawls"
-        } else if world.fault_log.is_late_for_death_before_refusal(span, deadline, now) {
-            ", after a node died just before the refusal"
+        } else if world.fault_log.is_late_for_death_before_refusal(span, ending, deadline, now) {
+            ", after its leader died just before the refusal"
         } else {
             ""
         };
