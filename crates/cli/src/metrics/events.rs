@@ -4,12 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt::Debug;
 
 use parking_lot::Mutex;
+use tracing::Metadata;
 use tracing::field::{Field, Visit};
-use tracing::{Event, Subscriber};
-use tracing_subscriber::Layer;
-use tracing_subscriber::filter::filter_fn;
-use tracing_subscriber::layer::Context;
-use tracing_subscriber::registry::LookupSpan;
 
 const FIELD: &str = "event";
 
@@ -24,14 +20,9 @@ pub fn count(event: &str) -> u64 {
 pub struct Counting;
 
 impl Counting {
-    pub fn layer<S: Subscriber + for<'a> LookupSpan<'a>>() -> impl Layer<S> {
-        Self.with_filter(filter_fn(|site| site.fields().field(FIELD).is_some()))
-    }
-}
-
-impl<S: Subscriber> Layer<S> for Counting {
-    fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
-        event.record(&mut Self);
+    /// Whether the events of this `site` are counted.
+    pub fn concerns(site: &Metadata<'_>) -> bool {
+        site.fields().field(FIELD).is_some()
     }
 }
 

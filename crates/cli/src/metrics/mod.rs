@@ -4,7 +4,7 @@
 //! scrape asks the role for its counters as any client would, so it also shows whether the role
 //! answers.
 
-mod events;
+pub mod events;
 mod http;
 mod page;
 mod roles;
@@ -17,7 +17,6 @@ use sheaf_local::{Process, Role};
 use sheaf_net::Host;
 use sheaf_net::os::{Site, listening_place};
 
-pub use self::events::Counting;
 use self::roles::ScrapedRole;
 
 /// Serves the metrics of `process` at `https://{address}/metrics`, for as long as it lives.
