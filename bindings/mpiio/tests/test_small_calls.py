@@ -72,7 +72,11 @@ class SmallCalls(Rig):
 
     def test_a_file_that_is_written_over_and_over_does_not_grow(self):
         size, _ = self.interleave(4, "alone", 50, passes=8)
-        self.eventually("old passes were freed", lambda: self.stored_bytes() < 3 * size)
+        try:
+            self.eventually("old passes were freed", lambda: self.stored_bytes() < 3 * size)
+        except AssertionError as failure:
+            failure.add_note(f"The file has {size} bytes.\n{self.succeeds('du', '--all', '--block-size=1', '.')}")
+            raise
 
 
 class SmallCallsInFolder(SmallCalls):

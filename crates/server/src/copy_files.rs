@@ -354,7 +354,7 @@ fn reserve_for(disk: &dyn Disk) -> io::Result<u64> {
     let mut stored = 0;
     disk.list(&mut |name| {
         if stored < MAX_RESERVE * RESERVE_SHARE && !NAMES.contains(&name) && name != MARK {
-            stored += disk.stat(name).map_or(0, |stat| stat.length);
+            stored += disk.stored_bytes(name).unwrap_or(0);
         }
     })?;
     Ok((stored / RESERVE_SHARE).min(MAX_RESERVE).next_multiple_of(disk.alignment()))
@@ -463,7 +463,7 @@ impl Records<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::disk::MemoryDisk;
+    use crate::disk::{MemoryDisk, OsDisk};
 
     /// Change number `index`, which adds a record of so many `bytes`.
     fn change(index: u64, since: Option<LogPosition>, bytes: usize) -> Changes {
@@ -497,6 +497,17 @@ mod tests {
         disk.create("copy").unwrap();
         write_copy(&*disk, "copy", catalog.clone()).unwrap();
         assert!(read_copy(&*disk, "copy").unwrap() == catalog);
+    }
+
+    #[test]
+    fn the_holes_in_objects_add_nothing_to_the_reserve() {
+        const MIB: u64 = 1 << 20;
+        let folder = tempfile::tempdir().unwrap();
+        let disk = OsDisk::open(folder.path()).unwrap();
+        disk.create("object").unwrap();
+        disk.write("object", 63 * MIB, &vec![1; MIB as usize]).unwrap();
+        let reserve = reserve_for(&disk).unwrap();
+        assert!((MIB..2 * MIB).contains(&(reserve * RESERVE_SHARE)), "{reserve}");
     }
 
     /// Stores changes 1 to 5. The third is the first after a restart, and so begins `catalog.0`.

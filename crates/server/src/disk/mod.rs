@@ -60,6 +60,11 @@ pub trait Disk: Send + Sync + 'static {
     /// What the file is like now. A cache may answer, also for a disk that has died.
     fn stat(&self, name: &str) -> io::Result<Stat>;
 
+    /// How many of a file's bytes take room. An object with short stripes is mostly holes.
+    fn stored_bytes(&self, name: &str) -> io::Result<u64> {
+        Ok(self.stat(name)?.length)
+    }
+
     /// Makes the file's bytes and length durable, but not its name.
     ///
     /// After a failure, what was unsynced may be lost although a later call succeeds.

@@ -215,6 +215,11 @@ impl Disk for OsDisk {
         Ok(Stat { length: file.len(), version })
     }
 
+    fn stored_bytes(&self, name: &str) -> io::Result<u64> {
+        let file = fs::metadata(self.folder()?.join(name))?;
+        Ok(file.len().min(file.blocks() * 512))
+    }
+
     fn sync(&self, name: &str) -> io::Result<()> {
         self.hang_on("fault.hang-sync");
         self.fail_on("fault.dead", libc::EIO)?;
