@@ -60,7 +60,7 @@ fn ranks_with_files(rig: &Rig, number: u64, layout: &Layout) -> Vec<usize> {
 }
 
 #[test]
-fn only_a_rank_that_waits_and_has_many_bytes_writes_its_own() {
+fn only_a_rank_that_has_many_bytes_writes_its_own_in_the_background_too() {
     let (rig, layout) = (folder(), skewed());
     save(&rig, 1, &layout).unwrap();
     assert_eq!(ranks_with_files(&rig, 1, &layout), [0, 1, 2]);
@@ -79,7 +79,7 @@ fn only_a_rank_that_waits_and_has_many_bytes_writes_its_own() {
         saving?.wait()
     };
     on_one_node(&rig, layout.len(), first_in_background).unwrap();
-    assert_eq!(ranks_with_files(&rig, 2, &layout), [1, 2]);
+    assert_eq!(ranks_with_files(&rig, 2, &layout), [0, 1, 2]);
     load(&rig, &layout, &Image::default().updated(2, SIZE, &layout)).unwrap();
 }
 

@@ -16,16 +16,16 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use sheaf_core::folder::object_path;
-use sheaf_core::image::{Entry, Part, Segment};
+use sheaf_core::image::{Part, Segment};
 use sheaf_core::{ByteRange, ObjectId, SheafError, Status, timeouts};
 use sheaf_fs::{FileKind, OpenMode};
 use sheaf_net::Buffer;
 use sheaf_store::SegmentReader;
 
+use super::read_through::{ReadingCores, SEGMENTS_AT_ONCE};
 use super::{Folder, Save};
 
-/// Each takes a stripe of memory, and its index.
-pub(super) const SEGMENTS_AT_ONCE: usize = 8;
+type Reader<'a> = (&'a ReadingCores, &'a Arc<dyn SegmentReader>);
 
 /// What earlier tries have found.
 #[derive(Default)]
@@ -50,10 +50,11 @@ impl Folder {
         let objects = BTreeSet::from_iter(parts.map(|part| part.object));
         self.link_objects(source, dir, objects.into_iter()).await?;
         let reader = self.uncached_reader(dir);
+        let cores = self.cores_for_task(segments);
         let mut unsynced = Vec::new();
         // One at a time, since a task has memory for one index.
         for segment in segments {
-            match self.read_and_sync(dir, &*reader, segment).await {
+            match self.read_and_sync(dir, (&cores, &reader), segment).await {
                 Ok(true) => progress(segment.bytes),
                 Err(error) if unsynced.is_empty() => return Err(error),
                 // After an error the task would be done again, and a sync that has failed would then succeed.
@@ -67,10 +68,10 @@ impl Folder {
     async fn read_inherited(
         &self,
         dir: &str,
-        reader: &dyn SegmentReader,
+        (cores, reader): Reader<'_>,
         segment: &Segment,
     ) -> Result<(), SheafError> {
-        let Err(error) = read_through(reader, segment).await else { return Ok(()) };
+        let Err(error) = cores.read_through(reader, segment).await else { return Ok(()) };
         // If only this save's link has gone, no checkpoint is damaged, and it can be made again.
         let objects = segment.parts.iter().map(|part| part.object).collect();
         let linked = self.check_objects(dir, &objects).await;
@@ -82,7 +83,7 @@ impl Folder {
     async fn read_and_sync(
         &self,
         dir: &str,
-        reader: &dyn SegmentReader,
+        reader: Reader<'_>,
         segment: &Segment,
     ) -> Result<bool, SheafError> {
         // This comes first, since it takes a read to make another client send what it has cached.
@@ -115,28 +116,32 @@ impl Save {
 
     /// Fails unless the `segments`, which it has [gathered](Self::gather), are whole and durable.
     pub async fn check_inherited(&self, segments: &[Arc<Segment>]) -> Result<(), SheafError> {
-        let checks = Vec::from_iter(segments.iter().map(|segment| self.check_segment(segment)));
+        let mut unchecked = segments.to_vec();
+        unchecked.retain(|segment| !self.has_checked(segment.id));
+        let cores = self.change.folder.cores_for_root(&unchecked);
+        let checks = Vec::from_iter(unchecked.iter().map(|it| self.check_segment(&cores, it)));
         // All run to their end, or one error would hide the failure of another's sync.
         let results: Vec<_> =
             stream::iter(checks).buffer_unordered(SEGMENTS_AT_ONCE).collect().await;
         results.into_iter().collect()
     }
 
-    async fn check_segment(&self, segment: &Segment) -> Result<(), SheafError> {
-        if self.has_checked(segment.id) {
-            return Ok(());
-        }
+    async fn check_segment(
+        &self,
+        cores: &ReadingCores,
+        segment: &Segment,
+    ) -> Result<(), SheafError> {
         let folder = &self.change.folder;
         let dir = self.dir();
         // A reader keeps its files open, so the copy needs a new one.
         let reader = || folder.uncached_reader(&dir);
         let was_unsynced = self.inherited.lock().unsynced.contains(&segment.id);
-        if was_unsynced || !folder.read_and_sync(&dir, &*reader(), segment).await? {
+        if was_unsynced || !folder.read_and_sync(&dir, (cores, &reader()), segment).await? {
             self.inherited.lock().unsynced.insert(segment.id);
             for part in &segment.parts {
                 self.replace_by_copy(part).await?;
             }
-            folder.read_inherited(&dir, &*reader(), segment).await?;
+            folder.read_inherited(&dir, (cores, &reader()), segment).await?;
         }
         self.inherited.lock().checked.insert(segment.id);
         Ok(())
@@ -179,28 +184,4 @@ impl Save {
         }
         copy.sync_or_abandon().await
     }
-}
-
-pub(super) async fn read_through(
-    reader: &dyn SegmentReader,
-    segment: &Segment,
-) -> Result<(), SheafError> {
-    for entry in reader.entries(segment).await? {
-        read_entry(reader, &entry, || ()).await?;
-    }
-    Ok(())
-}
-
-/// `progress` is told of each stripe.
-pub(super) async fn read_entry(
-    reader: &dyn SegmentReader,
-    entry: &Entry,
-    progress: impl Fn(),
-) -> Result<(), SheafError> {
-    let stripe = reader.stripe();
-    for start in (0..entry.data.length()).step_by(stripe as usize) {
-        reader.read_entry(entry, ByteRange::at(start, stripe), None).await?;
-        progress();
-    }
-    Ok(())
 }

@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | checkpoints are found, without writing | [`checkpoints`], [`misplaced`], [`unsynced`] |
 //! | a checkpoint is built, and committed by one rename | [`save`] |
-//! | what it inherits is checked | [`inherited`] |
+//! | what it inherits is checked | [`inherited`], [`read_through`] |
 //! | old ones expire, and one that is in doubt does not count towards `keep` | [`expiry`], [`doubt`] |
 //! | some are pinned, and those that were copied in count as such | [`pins`], [`survey`] |
 //! | one that a command is reading outlasts its expiry | [`holds`] |
@@ -65,6 +65,7 @@ mod ownership;
 mod passed_over;
 mod pins;
 mod read_back;
+mod read_through;
 mod reader;
 mod reads;
 mod refusal;
@@ -110,6 +111,7 @@ pub use self::draft::StoredDraft;
 pub use self::draft_place::DraftUse;
 pub use self::holds::Hold;
 pub use self::job_files::{JobFile, JobFiles};
+pub use self::read_through::TASKS_A_NODE;
 pub use self::refusal::Refusal;
 pub use self::save::Save;
 pub use self::storage::open_storage;

@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_core::folder::{DESCRIPTION, Description};
 use sheaf_core::image::{Root, Segment};
@@ -11,7 +12,7 @@ use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{SheafError, Status, timeouts};
 use sheaf_format::folder::{from_file, to_file};
 
-use super::inherited::{SEGMENTS_AT_ONCE, read_entry, read_through};
+use super::read_through::{ReadingCores, SEGMENTS_AT_ONCE, read_entry};
 use super::stuck::Late;
 use super::{Folder, Save};
 
@@ -23,10 +24,23 @@ impl Folder {
         segments: &[Arc<Segment>],
         progress: &(dyn Fn(u64) + Sync),
     ) -> Result<(), SheafError> {
+        let cores = self.cores_for_root(segments);
+        let shares = segments.chunks(segments.len().div_ceil(SEGMENTS_AT_ONCE).max(1));
+        let reads = shares.map(|share| self.read_back_in_turn(&cores, dir, share, progress));
+        try_join_all(Vec::from_iter(reads)).await.map(drop)
+    }
+
+    /// As [`Self::read_back_segments`], with one index in memory at a time.
+    pub(super) async fn read_back_in_turn(
+        &self,
+        cores: &ReadingCores,
+        dir: &str,
+        segments: &[Arc<Segment>],
+        progress: &(dyn Fn(u64) + Sync),
+    ) -> Result<(), SheafError> {
         let reader = self.uncached_reader(dir);
-        // One at a time, since a task has memory for one index.
         for segment in segments {
-            read_through(&*reader, segment).await?;
+            cores.read_through(&reader, segment).await?;
             progress(segment.bytes);
         }
         Ok(())

@@ -22,9 +22,9 @@ use super::afresh::TRIES_AGAINST_TIDYING;
 use super::change::{Change, prepared_tickets};
 use super::checkpoints::numbers_in;
 use super::flat::Commit;
-use super::inherited::read_through;
 use super::objects::for_all;
 use super::passed_over::Fate;
+use super::read_through::read_through;
 use super::runs::Verdict;
 
 fn turn_lost() -> SheafError {

@@ -71,7 +71,9 @@ impl Storage for Folder {
         segments: &'a [Arc<Segment>],
         progress: &'a (dyn Fn(u64) + Sync),
     ) -> BoxFuture<'a, Result<(), SheafError>> {
-        self.read_back_segments(&request.target, segments, progress).boxed()
+        let cores = self.cores_for_task(segments);
+        async move { self.read_back_in_turn(&cores, &request.target, segments, progress).await }
+            .boxed()
     }
 
     fn longest_call(&self, attempt: AttemptId, epoch: Epoch) -> Option<(ObjectId, Duration)> {

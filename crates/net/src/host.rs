@@ -102,8 +102,13 @@ pub trait Machine: Send + Sync + 'static {
     /// Lets the tasks that a leader starts from now on run on these `cores` too, in as many threads as that
     /// makes useful. With none, all go back to the process's own.
     fn spread_over(&self, _cores: &[u32]) {}
-    /// Names the `cores` that [`Self::on_borrowed_core`] uses, each in turn.
-    fn borrow_cores(&self, _cores: Vec<u32>) {}
+    /// As [`Self::spread_over`], with the cores of all the ranks that have [lent](Self::borrow_cores) any.
+    /// Gives how many tasks are then worth running at once, or 0. A simulated machine says a few.
+    fn spread_over_borrowed(&self) -> usize {
+        4
+    }
+    /// Names the cores that each rank of this node has `offered` to its leader, which has its `own`.
+    fn borrow_cores(&self, _own: Cores, _offered: Vec<Cores>) {}
     /// Does `work`, which blocks, on the core of another rank of this node, if any has been named.
     fn on_borrowed_core(&self, work: &dyn Fn() -> io::Result<()>) -> io::Result<()> {
         work()

@@ -12,15 +12,17 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 
-use memmap2::{MmapMut, MmapOptions};
+use memmap2::MmapMut;
+use sheaf_core::arrays::Block;
 use sheaf_core::memory::NoMemory;
 use sheaf_core::{Outcome, Rank, SheafError};
 use sheaf_net::ensure_room;
 use sheaf_net::os::{stack_size, thread_builder};
 
 use crate::copies::Copies;
+use crate::fresh_pages::fresh_pages;
 use crate::log::log_error;
-use crate::memory::Region;
+use crate::memory::{Borrowed, Region};
 use crate::unwind::catch_panic;
 
 /// The copies in a snapshot begin at multiples of this, which suits every type and the processor's
@@ -153,31 +155,36 @@ impl Background {
     }
 
     /// Waits for the last save. For a snapshot, then copies `regions` and points them at the
-    /// copies. Those that are [`Self::copies`] already stay where they are.
+    /// copies. Those that are [`Self::copies`] already stay where they are. If the regions are those of
+    /// `blocks`, their halos are left behind.
     ///
     /// # Safety
-    /// The regions must be valid for reading.
+    /// The regions must be valid for reading, and each must be as long as its block.
     pub unsafe fn prepare(
         &mut self,
         regions: &mut [Region],
+        blocks: &mut [Block],
         buffers: Buffers,
     ) -> Result<(), SheafError> {
         self.finish();
         if buffers == Buffers::Lent {
             return Ok(());
         }
-        let is_original = |region: &&mut Region| !self.copies.contain(**region);
-        let regions: Vec<_> = regions.iter_mut().filter(is_original).collect();
-        let room = |region: &Region| region.length.next_multiple_of(ALIGNMENT);
-        let bytes = regions.iter().map(|region| room(region)).fold(0, usize::saturating_add);
+        let kept = |(index, region): (usize, &Region)| {
+            let inside = blocks.get(index).and_then(Block::bytes_inside_halo);
+            let length = inside.map_or(region.length, |bytes| bytes as usize);
+            (!self.copies.contain(*region)).then_some((index, length))
+        };
+        let lengths = Vec::from_iter(regions.iter().enumerate().filter_map(kept));
+        let rooms = lengths.iter().map(|(_, length)| length.next_multiple_of(ALIGNMENT));
+        let bytes = rooms.fold(0, usize::saturating_add);
         let mut next = self.reserve(bytes).map_err(|error| error.needed_for("its snapshot"))?;
-        for region in regions.into_iter().filter(|region| region.length > 0) {
-            // SAFETY: the snapshot has room for all the regions, and no save is reading it.
-            unsafe {
-                next.copy_from_nonoverlapping(region.pointer(), region.length);
-                *region = Region::new(next, region.length);
-                next = next.add(room(region));
-            }
+        for (index, length) in lengths.into_iter().filter(|(_, length)| *length > 0) {
+            let copy = Region::new(next, length);
+            let original = std::mem::replace(&mut regions[index], copy);
+            // SAFETY: the snapshot has room for all the copies, and no save is reading it.
+            unsafe { copy_cells(original, blocks.get_mut(index), copy) };
+            next = next.wrapping_add(length.next_multiple_of(ALIGNMENT));
         }
         Ok(())
     }
@@ -185,14 +192,29 @@ impl Background {
     fn reserve(&mut self, bytes: usize) -> Result<*mut u8, NoMemory> {
         let memory = match self.snapshot.take().filter(|memory| memory.len() >= bytes) {
             Some(memory) => memory,
-            None => {
-                ensure_room(bytes)?;
-                let mapped = MmapOptions::new().len(bytes.max(ALIGNMENT)).populate().map_anon();
-                mapped.map_err(|_| NoMemory { bytes })?
-            }
+            None => fresh_pages(bytes.max(ALIGNMENT))?,
         };
         Ok(self.snapshot.insert(memory).as_mut_ptr())
     }
+}
+
+/// Fills `copy` with all of `original`, or with what lies inside the halo of its `block`.
+///
+/// # Safety
+/// `original` must be valid for reading, and `copy` for writing just so many bytes.
+unsafe fn copy_cells(original: Region, block: Option<&mut Block>, copy: Region) {
+    // SAFETY: the caller keeps it valid.
+    let from = unsafe { std::slice::from_raw_parts(original.pointer(), original.length) };
+    let to = Borrowed { start: copy.start };
+    let Some(block) = block.filter(|block| block.bytes_inside_halo().is_some()) else {
+        return to.write_past_cache(0, from);
+    };
+    let mut copied = 0;
+    for (row, position) in block.rows(0, 0).pieces() {
+        to.write_past_cache(copied, &from[position as usize..][..row.length as usize]);
+        copied += row.length;
+    }
+    block.drop_halo();
 }
 
 #[cfg(test)]
@@ -202,6 +224,7 @@ mod tests {
     use std::sync::atomic::AtomicBool;
     use std::sync::atomic::Ordering::SeqCst;
 
+    use sheaf_core::arrays::{Element, Order};
     use sheaf_core::{Report, Status};
 
     use super::*;
@@ -209,7 +232,7 @@ mod tests {
     fn prepare(background: &mut Background, data: &[&[u8]], buffers: Buffers) -> Vec<Region> {
         let mut regions: Vec<_> = data.iter().map(|bytes| Region::of(bytes)).collect();
         // SAFETY: the data is borrowed.
-        unsafe { background.prepare(&mut regions, buffers) }.unwrap();
+        unsafe { background.prepare(&mut regions, &mut [], buffers) }.unwrap();
         regions
     }
 
@@ -232,13 +255,27 @@ mod tests {
     }
 
     #[test]
+    fn a_snapshot_leaves_out_halos() {
+        let inside = Block::whole("sea", Element::Uint8, Order::C, &[9, 9]).part(&[4, 5], &[2, 3]);
+        let plain = Block::whole("ice", Element::Uint8, Order::C, &[2]);
+        let mut blocks = [inside.clone().halo(&[1, 1], &[0, 2]), plain.clone()];
+        let field = Vec::from_iter(0..18u8);
+        let (mut background, mut regions) =
+            (Background::default(), [Region::of(&field), Region::of(&field[..2])]);
+        // SAFETY: the field is borrowed.
+        unsafe { background.prepare(&mut regions, &mut blocks, Buffers::Snapshot) }.unwrap();
+        assert_eq!(regions.map(bytes_of), [vec![7, 8, 9, 13, 14, 15], vec![0, 1]]);
+        assert_eq!(blocks, [inside, plain]);
+    }
+
+    #[test]
     fn a_bindings_copy_is_its_own_snapshot() {
         let mut background = Background::default();
         background.begin_copying();
         let copy = Region::new(background.copies.reserve(100).unwrap(), 100);
         let mut regions = [copy];
         // SAFETY: the copy is kept.
-        unsafe { background.prepare(&mut regions, Buffers::Snapshot) }.unwrap();
+        unsafe { background.prepare(&mut regions, &mut [], Buffers::Snapshot) }.unwrap();
         background.end_copying(true);
         assert_eq!(regions[0].start, copy.start);
         assert!(background.copies.contain(copy));

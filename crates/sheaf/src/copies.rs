@@ -7,12 +7,12 @@
 
 use std::ffi::{CStr, c_char, c_void};
 
-use memmap2::{MmapMut, MmapOptions};
+use memmap2::MmapMut;
 use sheaf_core::SheafError;
 use sheaf_core::memory::NoMemory;
-use sheaf_net::ensure_room;
 
 use crate::blocks::invalid;
+use crate::fresh_pages::fresh_pages;
 use crate::memory::Region;
 
 /// It suits every type.
@@ -47,9 +47,7 @@ impl Copies {
         if self.chunks.get(self.chunks_in_use).is_none_or(|chunk| chunk.len() != bytes) {
             // The variables are not those of the last call, so its other chunks would only take room.
             self.free_unused();
-            ensure_room(bytes)?;
-            let mapped = MmapOptions::new().len(bytes).populate().map_anon();
-            self.chunks.push(mapped.map_err(|_| NoMemory { bytes })?);
+            self.chunks.push(fresh_pages(bytes)?);
         }
         self.chunks_in_use += 1;
         self.bytes_left = bytes;

@@ -30,6 +30,7 @@ mod copies;
 pub mod drafts;
 mod exiting;
 mod ffi;
+mod fresh_pages;
 mod job;
 mod last_error;
 mod launcher;

@@ -16,7 +16,7 @@ use sheaf_core::memory::{NoMemory, try_vec};
 use sheaf_core::message::job::{Arrive, Describe, Enter, Greet, JobChoices, Leave, Welcome};
 use sheaf_core::message::rank::OfferCores;
 use sheaf_core::message::share::Direction;
-use sheaf_core::strands::{Cores, least_to_offer};
+use sheaf_core::strands::Cores;
 use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
 use sheaf_core::table::{BadPiece, Overlaps, Table};
 use sheaf_core::tree::{RankAction, RankEvent, RankProtocol};
@@ -67,8 +67,6 @@ pub struct Member {
     pages: Arc<Pages>,
     /// Whether its job has its nodes' memory to itself, so that its ranks can share in the leader's work.
     may_work: bool,
-    /// Whether the application goes on computing during calls, and so needs its cores.
-    pub(crate) is_in_background: bool,
     /// Whether the application is to be handed copies during this load.
     pub(crate) has_copies: bool,
     /// The cores that the leader takes it to have for such work.
@@ -112,7 +110,6 @@ impl Member {
             link,
             lender,
             pages,
-            is_in_background: false,
             has_copies: false,
             offered: None,
             last_pieces: None,
@@ -204,7 +201,7 @@ impl Member {
             | Intent::Barrier => Direction::Take,
             Intent::Load { .. } => Direction::Give,
         };
-        self.offer_cores(summary.bytes).await;
+        self.offer_cores().await;
         let lender = self.lender.clone();
         let loan = lender.lend(self.next_attempt(), table.clone(), source.clone(), direction);
         let outcome = self.enter(Some(Ok(summary))).await;
@@ -215,11 +212,12 @@ impl Member {
         outcome.map_err(|error| arguments.explain(error))
     }
 
-    /// Tells the leader whether this rank can work in a call in which it has so many `bytes`.
-    async fn offer_cores(&mut self, bytes: u64) {
-        let is_large = bytes >= least_to_offer(&self.context.cluster);
-        let can_work = self.may_work && is_large && !self.is_in_background;
-        let offer = can_work.then(|| self.context.host.cores());
+    /// Tells the leader on which cores this rank can work, unless it knows.
+    ///
+    /// A save in the background offers them too. A model's ranks wait for each other, so it loses as much
+    /// time as its busiest core gives, and that is least when all give alike.
+    async fn offer_cores(&mut self) {
+        let offer = self.may_work.then(|| self.context.host.cores());
         if std::mem::replace(&mut self.offered, offer) != offer {
             // If the link has closed, entering the call notices that.
             self.link.call(&OfferCores(offer)).await.ok();

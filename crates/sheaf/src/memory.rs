@@ -110,7 +110,7 @@ impl Borrowed {
 
     /// An ordinary store first fetches the line of memory that it is about to overwrite.
     #[inline(always)]
-    fn write_past_cache(&self, position: u64, from: &[u8]) {
+    pub fn write_past_cache(&self, position: u64, from: &[u8]) {
         use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
         const LINE: usize = 64;
         /// A shorter piece does not pay for its fence.
@@ -138,7 +138,7 @@ impl Borrowed {
 impl Borrowed {
     fn prefetch(&self, _position: u64) {}
 
-    fn write_past_cache(&self, position: u64, from: &[u8]) {
+    pub fn write_past_cache(&self, position: u64, from: &[u8]) {
         self.write(position, from);
     }
 }

@@ -57,6 +57,20 @@ impl Block {
         Self { mapping: Some((map.clone(), axes)), is_replicated: false, ..self }
     }
 
+    /// The bytes inside its halo, if it has one. The caller has seen [`Self::memory_bytes`] succeed.
+    pub fn bytes_inside_halo(&self) -> Option<u64> {
+        let has_halo = self.halo_before.iter().chain(&self.halo_after).any(|cells| *cells > 0);
+        has_halo.then(|| {
+            self.count.iter().copied().fold(self.array.element.size(), u64::saturating_mul)
+        })
+    }
+
+    /// Makes it the block whose memory has just its [rows](Self::rows), back to back.
+    pub fn drop_halo(&mut self) {
+        self.halo_before.fill(0);
+        self.halo_after.fill(0);
+    }
+
     /// Whether it is held by a map.
     pub(super) fn is_mapped(&self) -> bool {
         self.mapping.is_some()

@@ -210,11 +210,6 @@ impl Crew {
     }
 }
 
-/// The fewest bytes with which a rank offers its cores. With fewer, the message costs more than it gains.
-pub fn least_to_offer(cluster: &Cluster) -> u64 {
-    if cluster.traits.has_short_strands { cluster.stripe } else { cluster.group_bytes() }
-}
-
 /// The gathered segments of `cell` of which every byte in the cell counts, in the order of their starts.
 fn whole_segments(cell: &Cell) -> Vec<Arc<Segment>> {
     let [layer] = &cell.image.layers[..] else { return Vec::new() };

@@ -48,11 +48,24 @@ fn mean_idle_time(table: &str, wanted: impl Fn(usize) -> bool) -> Option<Duratio
 
 /// Cores of the other ranks of this process's node.
 #[derive(Default)]
-pub struct BorrowedCores(Mutex<Vec<u32>>);
+pub struct BorrowedCores {
+    of_each_rank: Mutex<Vec<u32>>,
+    /// Those to which a thread moves for one piece of work, the next first.
+    in_turn: Mutex<Vec<u32>>,
+}
 
 impl BorrowedCores {
-    pub fn set(&self, cores: Vec<u32>) {
-        *self.0.lock() = cores;
+    /// Takes note of what the ranks have `offered` to a process that has its `own`.
+    pub fn set(&self, own: Cores, offered: &[Cores]) {
+        *self.of_each_rank.lock() = offered.iter().map(|cores| cores.first).collect();
+        // With several cores of its own, the kernel finds an idle one.
+        let others = offered.iter().filter(|cores| own.count == 1 && **cores != own);
+        *self.in_turn.lock() = others.map(|cores| cores.first).collect();
+    }
+
+    /// One core of each rank that has offered any.
+    pub fn of_each_rank(&self) -> Vec<u32> {
+        self.of_each_rank.lock().clone()
     }
 
     /// Does `work` on the core whose turn it is, if there is one and this thread may move there.
@@ -67,7 +80,7 @@ impl BorrowedCores {
     fn move_to_next(&self) -> Option<CpuSet> {
         let mut next = CpuSet::new();
         {
-            let mut cores = self.0.lock();
+            let mut cores = self.in_turn.lock();
             next.set(*cores.first()? as usize).ok()?;
             cores.rotate_left(1);
         }
@@ -148,7 +161,8 @@ mod tests {
     fn work_moves_to_a_borrowed_core_if_it_can_and_the_thread_comes_back() {
         let home = own_cores();
         let borrowed = BorrowedCores::default();
-        borrowed.set(vec![home.first, u32::MAX]);
+        let one = |first| Cores { first, count: 1 };
+        borrowed.set(one(u32::MAX - 1), &[one(u32::MAX - 1), one(home.first), one(u32::MAX)]);
         assert_eq!(borrowed.run(own_cores), Cores { first: home.first, count: 1 });
         assert_eq!(borrowed.run(own_cores), home);
     }

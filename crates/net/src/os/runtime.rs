@@ -492,8 +492,17 @@ impl Machine for Os {
         is_spread.store(is_gain, Relaxed);
     }
 
-    fn borrow_cores(&self, cores: Vec<u32>) {
-        self.shared.borrowed_cores.set(cores);
+    fn spread_over_borrowed(&self) -> usize {
+        let cores = self.shared.borrowed_cores.of_each_rank();
+        if cores.is_empty() || has_limit() {
+            return 0;
+        }
+        self.spread_over(&cores);
+        self.shared.spread.set(&cores).min(cores.len().max(WIDE_THREADS))
+    }
+
+    fn borrow_cores(&self, own: Cores, offered: Vec<Cores>) {
+        self.shared.borrowed_cores.set(own, &offered);
     }
 
     fn on_borrowed_core(&self, work: &dyn Fn() -> io::Result<()>) -> io::Result<()> {

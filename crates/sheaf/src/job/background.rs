@@ -54,7 +54,9 @@ impl Job {
         let file = file.to_owned();
         let mut blocks = RankBlocks::new(views.iter().copied());
         // SAFETY: the views are borrowed.
-        if let Err(error) = unsafe { self.background.prepare(&mut blocks.regions, buffers) } {
+        let prepared =
+            unsafe { self.background.prepare(&mut blocks.regions, &mut blocks.blocks, buffers) };
+        if let Err(error) = prepared {
             return self.begin_refusal_with(error);
         }
         // SAFETY: the job keeps its snapshot until the save has ended, and the caller keeps what it
@@ -80,7 +82,7 @@ impl Job {
     ) -> Result<Saving, SheafError> {
         let (file, mut regions) = (file.to_owned(), [Region::of(pieces), Region::of(buffer)]);
         // SAFETY: both are borrowed.
-        if let Err(error) = unsafe { self.background.prepare(&mut regions, buffers) } {
+        if let Err(error) = unsafe { self.background.prepare(&mut regions, &mut [], buffers) } {
             return self.begin_refusal_with(error);
         }
         let ([pieces, buffer], count) = (regions, pieces.len());
@@ -118,7 +120,6 @@ impl Job {
         let spare = self.spare.clone();
         let longest_call = self.pace.longest_call.clone();
         let save = move || {
-            member.lock().is_in_background = true;
             longest_call.time(|| spare.free_during(|| block_on(&runtime, call(&mut member.lock()))))
         };
         // The new save must begin in any case, since other ranks may have waited for the last.

@@ -210,7 +210,6 @@ impl Job {
     /// Has this rank do `work`, once any save in the background has ended.
     fn run<T>(&mut self, work: impl AsyncFnOnce(&mut Member) -> T) -> T {
         self.background.finish();
-        self.member.lock().is_in_background = false;
         self.member.lock().has_copies = self.delivery.is_some();
         let call = || block_on(&self.runtime, work(&mut self.member.lock()));
         self.pace.longest_call.time(|| self.spare.free_during(call))

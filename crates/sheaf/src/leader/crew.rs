@@ -28,10 +28,7 @@ impl Leader {
                 Some(cores) => state.offers.insert(rank, cores),
                 None => state.offers.remove(&rank),
             };
-            if own_cores.count == 1 {
-                let others = state.offers.values().filter(|cores| **cores != own_cores);
-                self.context.host.borrow_cores(others.map(|cores| cores.first).collect());
-            }
+            self.context.host.borrow_cores(own_cores, state.offers.values().copied().collect());
         });
     }
 

@@ -6,6 +6,7 @@ use sheaf_core::SheafError;
 use sheaf_core::image::Segment;
 use sheaf_core::message::aggregator::Task;
 use sheaf_core::plan::{CellStats, Domains};
+use sheaf_folder::TASKS_A_NODE;
 
 use crate::attempt::Attempt;
 use crate::task::PlannedTask;
@@ -14,8 +15,6 @@ use crate::task::PlannedTask;
 pub const FEW_INHERITED: usize = 32;
 /// And it reads so many groups' worth in a few hundredths of a second.
 const FEW_GROUPS: u64 = 8;
-/// As many as a node runs at once.
-const TASKS_A_NODE: usize = 6;
 /// This keeps the message that grants a task small.
 const MOST_SEGMENTS_A_TASK: usize = 256;
 

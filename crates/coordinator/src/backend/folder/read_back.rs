@@ -8,7 +8,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use sheaf_core::image::{Root, Segment};
 use sheaf_core::message::aggregator::Task;
 use sheaf_core::plan::Domains;
@@ -19,9 +18,6 @@ use super::inheriting::{bytes_in, is_worth_sharing, tasks_for};
 use super::saving::unless_overtaken;
 use super::{InFolder, OpenSave};
 use crate::attempt::Attempt;
-
-/// The segments that the root reads at once. Each takes a stripe of memory, and its index.
-const READERS: usize = 8;
 
 impl OpenSave {
     /// Whether the commit of `attempt` would leave its checkpoint alone in the place of another.
@@ -83,9 +79,7 @@ impl InFolder {
         let progress = |_| retry.note_reading_back(Duration::ZERO);
         let read = async || {
             self.folder.read_back_root(&dir, root, &progress).await?;
-            let shares = unread.chunks(unread.len().div_ceil(READERS).max(1));
-            let reads = shares.map(|share| self.folder.read_back_segments(&dir, share, &progress));
-            try_join_all(Vec::from_iter(reads)).await.map(drop)
+            self.folder.read_back_segments(&dir, unread, &progress).await
         };
         attempt.retrying(|| unless_overtaken(Some(save), read())).await
     }
