@@ -867,3 +867,8 @@ Second readers found both. The new forms have had none.
 | `LEADER_DIES_BEFORE_REFUSING` | the death of any node of the lane, at any time, and any outcome | The node must be that job's root, it must die during the call, and the call must end in a refusal | stricter. It still names all 25 of 100 seeds of `death-at-refusal` that fail |
 
 A read of the disk does not say who asked for it. So a byte that only a scrub or a rebuild has read counts as read back. If the read-back then comes, it must still catch the rot.
+## Every core in the background
+
+| test | verdict | why |
+| --- | --- | --- |
+| `strands::only_a_rank_that_waits_and_has_many_bytes_writes_its_own`, now `only_a_rank_that_has_many_bytes_writes_its_own_in_the_background_too` | as strict | It required that a rank which saves in the background writes no strand, which [was the fault](background.md). It now requires that it does. The rank with one piece still must not |
