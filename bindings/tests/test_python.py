@@ -74,6 +74,28 @@ class Python(ClusterTest):
         self.assertTrue(loaded["fortran"].flags.f_contiguous)
         self.assertEqual(list(sheaf.load("f", 1, ["i2"])), ["i2"])
 
+    def test_plain_blocks_take_no_python_and_mean_what_others_do(self):
+        def blocks(cells):
+            halos = {"C": [(1, 0), [2, 1]], "F": 1}
+            return {
+                f"{type}-{order}": sheaf.Block(np.array(cells, type, order=order), [9, 8], (np.int64(3), 2), halo, order)
+                for type in [*TYPES, "f2", "?", "q", "Q"]
+                for order, halo in halos.items()
+            }
+
+        cells = np.arange(30).reshape(5, 6)
+        natively, in_python = blocks(0 * cells), blocks(0 * cells)
+        with mock.patch.object(sheaf._arrays, "_block", side_effect=AssertionError):
+            self.job.save("plain", 1, blocks(cells))
+            self.job.load_into("plain", natively)
+        with mock.patch.object(sheaf._arrays, "_plain", return_value=None):
+            self.job.save("other", 1, blocks(cells))
+            self.job.load_into("plain", in_python)
+        self.assertEqual(self.job.find("plain").arrays, self.job.find("other").arrays)
+        assert_equal(self.job.load("plain"), self.job.load("other"))
+        assert_equal([it.data for it in natively.values()], [it.data for it in in_python.values()])
+        assert_array_equal(natively["i4-F"].data, np.pad(cells[1:-1, 1:-1], 1))
+
     def test_a_call_without_memory_is_a_memory_error_and_the_job_goes_on(self):
         pieces = range(1 << 56)  # Only its length is looked at before the copy is allocated.
         with self.assertRaisesRegex(MemoryError, "rank 0: its list of pieces") as raised:

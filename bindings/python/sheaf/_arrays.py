@@ -1,6 +1,6 @@
 """Numpy arrays as blocks."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple, TypeAlias
 
@@ -48,6 +48,9 @@ class Whole:
 
 # A plain array or a scalar is whole, and the same on every rank. A list of blocks stands for one.
 Arrays: TypeAlias = Mapping[str, Block | Sequence[Block] | Whole | Cells]
+# Making a union takes longer than the test that uses it.
+_LISTS = (list, tuple)
+_WITH_METADATA = (Block, Whole)
 
 
 @dataclass(frozen=True)
@@ -88,9 +91,21 @@ class NativeBlock(NamedTuple):
     mapping: tuple[_native.Map, int, int] | None = None
 
 
-def describe(arrays: Arrays, stored: Mapping[str, Stored] | None = None) -> list[NativeBlock]:
-    """The blocks for a save, or for a load from `stored` arrays."""
-    return [_block(name, value, stored or {}) for name, value in _one_by_one(arrays)]
+Described: TypeAlias = NativeBlock | _native.PlainBlock
+
+
+def describe(arrays: Arrays, stored: Callable[[], Mapping[str, Stored]] = dict) -> list[Described]:
+    """The blocks for a save, or for a load from the arrays that `stored` gives."""
+    listed = list(_one_by_one(arrays))
+    _native.ensure_room_for_blocks(len(listed))
+    return [_plain(name, value) or _block(name, value, stored()) for name, value in listed]
+
+
+def hand_back(blocks: list[Described]) -> None:
+    """Follows a load."""
+    for block in blocks:
+        if isinstance(block, NativeBlock):
+            block.staged.hand_back()
 
 
 def describe_metadata(arrays: Arrays, attrs: Attrs | None) -> PlainMetadata:
@@ -98,15 +113,24 @@ def describe_metadata(arrays: Arrays, attrs: Attrs | None) -> PlainMetadata:
     of_arrays = [
         (name, _dims(name, value), plain_attrs(value.attrs))
         for name, value in _one_by_one(arrays)
-        if isinstance(value, Block | Whole)
+        if isinstance(value, _WITH_METADATA) and not _is_bare(value)
     ]
     return plain_attrs(attrs or {}), of_arrays
+
+
+def _is_bare(value: Block | Whole) -> bool:
+    return isinstance(value.dims, tuple) and not value.dims and value.attrs == {}
+
+
+def _plain(name: str, value: Any) -> _native.PlainBlock | None:
+    is_of_numpy = isinstance(value, Block) and type(value.data) is np.ndarray
+    return _native.plain_block(name, value) if is_of_numpy else None
 
 
 def _one_by_one(arrays: Arrays) -> Iterator[tuple[str, Any]]:
     """Each array with its name, and each block of a list."""
     for name, value in arrays.items():
-        if isinstance(value, list | tuple) and all(isinstance(item, Block) for item in value):
+        if isinstance(value, _LISTS) and all(isinstance(item, Block) for item in value):
             yield from ((name, block) for block in value)
         else:
             yield name, value

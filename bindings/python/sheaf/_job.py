@@ -11,6 +11,7 @@ import os
 import uuid
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
+from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Protocol, Self, TypeAlias, TypeVar
 
@@ -18,7 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _native
-from ._arrays import Arrays, NativeBlock, Stored, describe, describe_metadata, stored_array
+from ._arrays import Arrays, Described, Stored, describe, describe_metadata, hand_back, stored_array
 from ._errors import Error, Expired, Invalid, NotCommitted
 from ._metadata import Attrs, numpy_attrs
 
@@ -52,13 +53,17 @@ class Checkpoint:
         self._pinned = pinned
         self.number = pinned.number
         self.size = pinned.size
-        attrs, of_arrays = pinned.metadata
+        attrs, self._metadata_of_arrays = pinned.metadata
         self.attrs = numpy_attrs(attrs)
-        metadata = {name: (tuple(dims), numpy_attrs(attrs)) for name, dims, attrs in of_arrays}
-        self.arrays: dict[str, Stored] = {}
-        for name, element, is_fortran, shape, offset in pinned.arrays:
-            dims, own_attrs = metadata.get(name, ((), {}))
-            self.arrays[name] = stored_array(element, shape, is_fortran, offset, dims, own_attrs)
+
+    @cached_property
+    def arrays(self) -> dict[str, Stored]:
+        """Its arrays, by name."""
+        metadata = {name: (tuple(dims), numpy_attrs(attrs)) for name, dims, attrs in self._metadata_of_arrays}
+        return {
+            name: stored_array(element, shape, is_fortran, offset, *metadata.get(name, ((), {})))
+            for name, element, is_fortran, shape, offset in self._pinned.arrays
+        }
 
     def __reduce__(self) -> tuple[Callable[[bytes], "Checkpoint"], tuple[bytes]]:
         return _checkpoint_from_bytes, (self._pinned.to_bytes(),)
@@ -177,10 +182,9 @@ class Job:
 
     def _load_with(self, file: Name, layout_for: Callable[[Checkpoint], Arrays], checkpoint: int | None) -> int:
         def fill(found: Checkpoint) -> int:
-            blocks = describe(layout_for(found), found.arrays)
+            blocks = describe(layout_for(found), lambda: found.arrays)
             number = self._job.load(found._pinned, blocks)
-            for block in blocks:
-                block.staged.hand_back()
+            hand_back(blocks)
             return number
 
         return self._with_found(file, checkpoint, fill)
@@ -199,7 +203,7 @@ class Job:
             nonlocal names
             names = None if names is None else list(names)  # An iterator would serve only once.
             arrays = {it: empty(found, it) for it in (found.arrays if names is None else names)}
-            self._job.load(found._pinned, describe(arrays, found.arrays))
+            self._job.load(found._pinned, describe(arrays, lambda: found.arrays))
             return arrays
 
         return self._with_found(file, checkpoint, fill)
@@ -224,12 +228,12 @@ class Job:
 
     def _resume_with(self, file: Name, layout_for: Callable[[Checkpoint], Arrays]) -> int:
         interruptions: list[BaseException] = []
-        blocks: list[NativeBlock] = []
+        blocks: list[Described] = []
 
-        def blocks_for(found: _native.Pinned) -> list[NativeBlock]:
+        def blocks_for(found: _native.Pinned) -> list[Described]:
             try:
                 checkpoint = Checkpoint(found)
-                blocks[:] = describe(layout_for(checkpoint), checkpoint.arrays)
+                blocks[:] = describe(layout_for(checkpoint), lambda: checkpoint.arrays)
             except (KeyboardInterrupt, SystemExit) as interruption:
                 interruptions.append(interruption)
                 raise ValueError(_refusal(interruption)[0]) from interruption
@@ -241,8 +245,7 @@ class Job:
             # Ctrl-C, or an exit, comes out as itself, so that the program does not run on.
             if interruptions:
                 raise interruptions[0]
-        for block in blocks:
-            block.staged.hand_back()
+        hand_back(blocks)
         return number
 
     def resume_pieces(self, file: Name, pieces: Pieces, buffer: "WriteableBuffer") -> int:

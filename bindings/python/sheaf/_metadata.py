@@ -27,6 +27,8 @@ def plain_attrs(attrs: Attrs) -> PlainAttrs:
 def _plain(name: str, value: object) -> PlainValue:
     if isinstance(value, str):
         return value
+    if type(value) is float or (type(value) is int and -(2**63) <= value < 2**63):
+        return [value]
     numbers = np.atleast_1d(np.asarray(value))
     if numbers.ndim > 1 or numbers.dtype.kind not in "biuf":
         raise TypeError(f"its attribute {name} must be a text, a number or a list of numbers")

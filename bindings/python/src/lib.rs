@@ -6,11 +6,13 @@
 #![allow(unsafe_code)]
 
 mod metadata;
+mod plain;
 
+use std::borrow::Cow;
 use std::path::PathBuf;
 
 use parking_lot::Mutex;
-use pyo3::buffer::PyBuffer;
+use pyo3::buffer::{PyBuffer, PyUntypedBuffer};
 use pyo3::exceptions::{PyMemoryError, PyValueError};
 use pyo3::prelude::*;
 use sheaf::{
@@ -19,6 +21,7 @@ use sheaf::{
 };
 
 use crate::metadata::PlainMetadata;
+use crate::plain::PlainBlock;
 
 /// The exception that stands for an error.
 fn raise(SheafError { status, message }: SheafError) -> PyErr {
@@ -34,8 +37,9 @@ fn number(outcome: Outcome) -> Result<u64, SheafError> {
 }
 
 /// Where a buffer's bytes are, and how many.
-fn extent(buffer: &PyBuffer<u8>, is_written: bool) -> PyResult<(*mut u8, usize)> {
-    match (buffer.is_c_contiguous(), is_written && buffer.readonly()) {
+fn extent(buffer: &PyUntypedBuffer, is_written: bool) -> PyResult<(*mut u8, usize)> {
+    let is_contiguous = buffer.is_c_contiguous() || buffer.is_fortran_contiguous();
+    match (is_contiguous, is_written && buffer.readonly()) {
         (false, _) => Err(PyValueError::new_err("its memory is not contiguous")),
         (_, true) => Err(PyValueError::new_err("its memory is read-only")),
         _ => Ok((buffer.buf_ptr().cast(), buffer.len_bytes())),
@@ -71,15 +75,37 @@ impl NativeBlock {
     }
 }
 
+/// One item of what `sheaf._arrays.describe` gives.
+enum Described {
+    Plain(Py<PlainBlock>),
+    Other(Box<NativeBlock>),
+}
+
+impl Described {
+    fn block(&self) -> PyResult<Cow<'_, Block>> {
+        match self {
+            Self::Plain(plain) => Ok(Cow::Borrowed(&plain.get().block)),
+            Self::Other(other) => other.block().map(Cow::Owned),
+        }
+    }
+
+    fn memory(&self) -> &PyUntypedBuffer {
+        match self {
+            Self::Plain(plain) => &plain.get().memory,
+            Self::Other(other) => &other.memory,
+        }
+    }
+}
+
 /// Gives `call` views of `arrays`.
 fn with_views<T>(
-    arrays: &[NativeBlock],
+    arrays: &[Described],
     is_written: bool,
     call: impl FnOnce(Vec<View<'_>>) -> PyResult<T>,
 ) -> PyResult<T> {
-    let blocks: Vec<_> = arrays.iter().map(NativeBlock::block).collect::<PyResult<_>>()?;
+    let blocks: Vec<_> = arrays.iter().map(Described::block).collect::<PyResult<_>>()?;
     let views = blocks.iter().zip(arrays).map(|(block, array)| {
-        let (start, bytes) = extent(&array.memory, is_written)?;
+        let (start, bytes) = extent(array.memory(), is_written)?;
         // SAFETY: the buffer is held for longer than the view.
         Ok(unsafe { View::from_raw(block, start, bytes) })
     });
@@ -176,7 +202,7 @@ impl Saving {
 struct JoinedJob {
     // Declared first, since dropping it waits for a save that may be reading what was lent.
     job: sheaf::Job,
-    lent: Vec<NativeBlock>,
+    lent: Vec<Described>,
 }
 
 /// How far a rank has come. An exception does not tell: a signal's handler may raise one at any time.
@@ -280,9 +306,13 @@ fn pieces(pairs: &Bound<'_, PyAny>) -> PyResult<Vec<Piece>> {
     Ok(pieces)
 }
 
-fn native_blocks(arrays: &Bound<'_, PyAny>) -> PyResult<Vec<NativeBlock>> {
-    sheaf::ensure_room_for_blocks(arrays.len()?).map_err(memory_error)?;
-    arrays.extract()
+fn native_blocks(arrays: &Bound<'_, PyAny>) -> PyResult<Vec<Described>> {
+    ensure_room_for_blocks(arrays.len()?)?;
+    let described = |item: Bound<'_, PyAny>| match item.cast::<PlainBlock>() {
+        Ok(plain) => Ok(Described::Plain(plain.clone().unbind())),
+        Err(_) => item.extract().map(|other| Described::Other(Box::new(other))),
+    };
+    arrays.try_iter()?.map(|item| described(item?)).collect()
 }
 
 fn refusal(why: String, is_out_of_memory: bool) -> SheafError {
@@ -513,8 +543,16 @@ fn version() -> &'static str {
     sheaf::VERSION
 }
 
+/// Raises unless there is memory to describe so many blocks.
+#[pyfunction]
+fn ensure_room_for_blocks(count: usize) -> PyResult<()> {
+    sheaf::ensure_room_for_blocks(count).map_err(memory_error)
+}
+
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Job, Map, Pinned, Saving, store_path, version};
+    use super::plain::{PlainBlock, plain_block};
+    #[pymodule_export]
+    use super::{Job, Map, Pinned, Saving, ensure_room_for_blocks, store_path, version};
 }
