@@ -84,5 +84,6 @@ The seeds that are named are those of da1aa088, on which the whole suite failed 
 | --- | --- | --- | --- |
 | `old-racks`: 571 | The catalog went back to the rendezvous of an earlier run of the job. A recovery brought the new run's record back, and left that rendezvous. The root wrote its own again, which is no logged change, and a second rollback lost just that. The root then took the old one for its successor's, and never wrote again | A recovery removes every rendezvous. So one that lies beside a run's record is its own or a later one | `catalog/src/ledger/runs.rs` |
 | `old-disk`: 741 | A commit waited for its last copy while the catalog went back. The coordinator kept renewing its lease meanwhile, and so marked the restored attempt as renewed in the new incarnation. Then the copy came, and the call succeeded. Nobody renewed that lease again, and its lapse was taken for a death | A renewal beside a pending outcome does not vouch for the incarnation, so the lapse ends only that attempt | `catalog/src/ledger/outcomes.rs` |
+| `old-disk`: 1000979, with those two fixes | One swap failed as the root recorded its run, which started its 22 s. The next try spent 4 s on a silent server while the catalog was well, so an outage of 19 s ended the join. The root's reads time outages rightly, but prolonged the recording only once one had ended | They prolong it as soon as one of them fails | the case `BlipAndOutage` of `bearable`, which fails 20 of its 125 seeds without the fix |
 
 For the first, the root could instead have written its rendezvous again after every restart of the catalog. But then the root of a dead job that is still waiting would take the name from its successor.

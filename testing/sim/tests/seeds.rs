@@ -263,7 +263,9 @@ fn so_it_does_if_the_catalog_has_restarted_under_its_first_commit() {
 
 #[test]
 fn no_step_of_a_job_fails_for_a_fault_that_may_only_delay_it() {
-    holds(Scenario::Bearable, 100, "case Reader, case Deletion, case NarrowDraft, case TwoOutages");
+    let listed =
+        "case Reader, case Deletion, case NarrowDraft, case TwoOutages, case BlipAndOutage";
+    holds(Scenario::Bearable, 125, listed);
 }
 
 #[test]

@@ -34,19 +34,29 @@ enum Case {
     NarrowDraft,
     /// The catalog is away twice as a job joins, and a silent server holds rank 0 up in between.
     TwoOutages,
+    /// The same, where the first outage is so short that only the recording of the run meets it.
+    BlipAndOutage,
 }
 
 pub async fn play(world: &Arc<World>, host: &Host) {
-    let case = world.rng.pick(&[Case::Reader, Case::Deletion, Case::NarrowDraft, Case::TwoOutages]);
+    use Case::{BlipAndOutage, Deletion, NarrowDraft, Reader, TwoOutages};
+    let case = world.rng.pick(&[Reader, Deletion, NarrowDraft, TwoOutages, BlipAndOutage]);
     world.count(format!("case {case:?}"));
     world.sleep(SETTLING).await;
     let file = File::dense("climate", 12 * world.cluster.stripe);
     let client = StoreClient::new(host, world.cluster.clone(), world.ledger(host));
     let result = match case {
-        Case::Reader => read_missing_file(world, &client, &file).await,
-        Case::Deletion => delete(world, &client, &file).await,
-        Case::NarrowDraft => write_narrow_group(world, client, &file).await,
-        Case::TwoOutages => join_between_outages(world, &file).await,
+        Reader => read_missing_file(world, &client, &file).await,
+        Deletion => delete(world, &client, &file).await,
+        NarrowDraft => write_narrow_group(world, client, &file).await,
+        TwoOutages => {
+            let times = [bearable_outage(world), BREAK, bearable_outage(world)];
+            join_between_outages(world, &file, times).await
+        }
+        BlipAndOutage => {
+            let times = [SECOND / 5, SECOND * 7 / 2, SILENCE.saturating_sub(SECOND / 4)];
+            join_between_outages(world, &file, times).await
+        }
     };
     if let Err(error) = result {
         world.violate(Promise::Progress, format!("nothing excuses {error:?} of {case:?}"));
@@ -103,14 +113,18 @@ async fn write_narrow_group(
     }
 }
 
-async fn join_between_outages(world: &Arc<World>, file: &File) -> Result<(), SheafError> {
+async fn join_between_outages(
+    world: &Arc<World>,
+    file: &File,
+    [first, between, second]: [Duration; 3],
+) -> Result<(), SheafError> {
     let silent = Site::Server(ServerId(0));
     world.fault_log.add(silent, Effect::Impaired, world.now(), FOR_EVER);
     let _silent = world.impose(&[Condition::Cut(None, Some(silent))]);
     let job = Job::start(world, 0, Script::Fixed(vec![in_blocks(world, file, 6)]));
-    stop_catalog(world, bearable_outage(world)).await;
-    world.sleep(BREAK).await;
-    stop_catalog(world, bearable_outage(world)).await;
+    stop_catalog(world, first).await;
+    world.sleep(between).await;
+    stop_catalog(world, second).await;
     job.ended().await;
     match job.statuses()[..] {
         [Some(Ok(()))] => Ok(()),

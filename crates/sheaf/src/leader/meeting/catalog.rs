@@ -52,15 +52,16 @@ impl Meeting for InCatalog {
     }
 
     /// Recording the run waits for silent servers, and so can miss a break between two outages of the
-    /// catalog. The other nodes only read, and see that break. The root must not give up while they go on.
+    /// catalog. The other nodes only read, and see that break. The root must not give up while they go on. So an
+    /// outage that reads have met is timed by those alone.
     async fn start_run(&self, root: &Leader, run: RunId) -> Result<(), SheafError> {
         let host = &root.context.host;
         let too_late = host.now() + root.settings.lateness;
-        let has_returned = AtomicBool::new(false);
+        let has_failed = AtomicBool::new(false);
         let publish = async {
             loop {
                 match ask_catalog(root, || self.publish(root, run)).await {
-                    Err(_) if has_returned.swap(false, Relaxed) && host.now() < too_late => {}
+                    Err(_) if has_failed.swap(false, Relaxed) && host.now() < too_late => {}
                     result => return result,
                 }
             }
@@ -68,7 +69,7 @@ impl Meeting for InCatalog {
         tokio::select! {
             biased;
             result = publish => result,
-            error = watch_outages(root, &has_returned) => Err(error),
+            error = watch_outages(root, &has_failed) => Err(error),
         }
     }
 
@@ -130,12 +131,11 @@ impl Meeting for InCatalog {
 }
 
 /// Reads the catalog as the nodes do that wait for the root, and ends when they would give up.
-/// Sets `has_returned` at the end of each outage.
-async fn watch_outages(root: &Leader, has_returned: &AtomicBool) -> SheafError {
+/// Sets `has_failed` whenever a read fails.
+async fn watch_outages(root: &Leader, has_failed: &AtomicBool) -> SheafError {
     let Context { host, ledger, .. } = &root.context;
     loop {
         host.sleep(timeouts::RENDEZVOUS_CHECK).await;
-        let has_failed = AtomicBool::new(false);
         let read = || async {
             let answer = ledger.rendezvous(&root.settings.job).await;
             answer.inspect_err(|_| has_failed.store(true, Relaxed))
@@ -143,7 +143,6 @@ async fn watch_outages(root: &Leader, has_returned: &AtomicBool) -> SheafError {
         if let Err(error) = ask_catalog(root, read).await {
             return error;
         }
-        has_returned.fetch_or(has_failed.load(Relaxed), Relaxed);
     }
 }
 
