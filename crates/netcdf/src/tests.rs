@@ -82,32 +82,40 @@ fn a_file_that_lacks_any_cell_is_refused() {
 #[test]
 fn no_flipped_bit_of_the_header_gives_cells_from_the_wrong_place() {
     let (contents, bytes) = sample();
-    let cells_of = |import: &Import| {
+    let cells_of = |import: &Import, except: Option<&Array>| {
         let read = |(array, offset): (&Array, u64)| {
             let mut cells = vec![0; array.bytes() as usize];
             import.read(offset, &mut cells).unwrap();
             cells
         };
-        let mut each = Vec::from_iter(import.contents.iter().map(read));
+        let is_compared =
+            |(array, _): &(&Array, u64)| except.is_none_or(|it| it.name != array.name);
+        let mut each = Vec::from_iter(import.contents.iter().filter(is_compared).map(read));
         each.sort();
         each
     };
     for unlimited in [None, Some("t")] {
         let file = exported(&contents, &bytes, unlimited);
-        let expected = cells_of(&open(&file).unwrap());
+        let sound = open(&file).unwrap();
+        // The first three arrays lie along t, and each of their three records is padded.
+        let padded = |array: &Array| {
+            let has_records = unlimited.is_some() && ["a", "b", "c"].contains(&&*array.name);
+            (array.bytes() / if has_records { 3 } else { 1 }).next_multiple_of(4)
+        };
+        let is_retyped = |new: &Array, old: &Array| {
+            (&new.name, &new.shape, padded(new)) == (&old.name, &old.shape, padded(old))
+                && new.bytes() != old.bytes()
+        };
         let header = Export::new(&contents, unlimited, LeftOut::default()).unwrap().header.len();
         for (at, bit) in (0..header).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
             let mut damaged = file.clone();
             damaged[at] ^= 1 << bit;
-            let is_retyped = |import: &Import| {
-                let mut pairs = import.contents.iter().zip(contents.iter());
-                pairs.any(|((new, _), (old, _))| {
-                    (&new.name, &new.shape) == (&old.name, &old.shape) && new.element != old.element
-                })
-            };
-            if let Some(import) = open(&damaged).ok().filter(|it| !is_retyped(it)) {
-                assert!(cells_of(&import) == expected, "bit {bit} of byte {at}, {unlimited:?}");
-            }
+            let Ok(import) = open(&damaged) else { continue };
+            let mut pairs = import.contents.iter().zip(contents.iter());
+            let retyped =
+                pairs.find_map(|((new, _), (old, _))| is_retyped(new, old).then_some(old));
+            let is_same = cells_of(&import, retyped) == cells_of(&sound, retyped);
+            assert!(is_same, "bit {bit} of byte {at}, {unlimited:?}");
         }
     }
 }

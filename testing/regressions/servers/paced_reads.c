@@ -1,5 +1,5 @@
 /* Plays a server's healthy disk that takes one large read at a time, at $PACED_MB_A_SECOND, while the file $PACED_WHILE exists.
- * It makes the file $PACED_BEGUN at the first. */
+ * $PACED_READ_MB_A_SECOND gives reads another rate than writes. It makes the file $PACED_BEGUN at the first. */
 #include "operations.h"
 
 #include <pthread.h>
@@ -16,7 +16,7 @@ long fault(struct operation *op) {
     clock_gettime(CLOCK_MONOTONIC, &time);
     double now = time.tv_sec + time.tv_nsec / 1e9;
     pthread_mutex_lock(&queue);
-    busy_until = (busy_until > now ? busy_until : now) + length_of(op) / 1e6 / atof(getenv("PACED_MB_A_SECOND"));
+    busy_until = (busy_until > now ? busy_until : now) + length_of(op) / 1e6 / atof(getenv("PACED_READ_MB_A_SECOND") ?: getenv("PACED_MB_A_SECOND"));
     double wait = busy_until - now;
     pthread_mutex_unlock(&queue);
     usleep(wait * 1e6);

@@ -12,8 +12,10 @@ from kit import NAMES, OK, Job, MiB, deal, eventually, layout, require, verdict
 
 SIZE, RANKS, NODES = 320 * MiB, 8, 4
 load = layout(deal(SIZE, 16384, RANKS), SIZE)
+# Reads that kept up with the writes would let the save end before the second outage.
+disks = paced(2.5) | {"PACED_READ_MB_A_SECOND": 1.25}
 
-with guide_sized_site(SIZE, keep=1, **paced(2.5)) as site, Job(site.store, RANKS, NODES, patience=400) as job:
+with guide_sized_site(SIZE, keep=1, **disks) as site, Job(site.store, RANKS, NODES, patience=400) as job:
     require(job.save(load, "f", 1).status == OK, "the first save failed")
     job.call("fill", 2)
     PACED.touch()
@@ -22,6 +24,7 @@ with guide_sized_site(SIZE, keep=1, **paced(2.5)) as site, Job(site.store, RANKS
     require(eventually(READ_BEGUN.exists, 120), "the read-back did not begin")
     require(eventually(lambda: site.used_bytes() - before > SIZE, 120), "the save was not nearly written")
     for server in [2] if CONTROL else [2, 7]:
+        require(site.store.kept() == {"f": [1]}, "the save has ended before an outage")
         site.end_server(server)
         time.sleep(5)
         site.start_server(server)

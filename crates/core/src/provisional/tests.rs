@@ -102,6 +102,12 @@ fn more_pieces_than_can_be_listed_still_add_up_to_a_whole_save() {
     let rank = |rank: u64| writing((0..5000).map(|it| (3 * it + rank, 3 * it + rank + 1)));
     let closes = [2, 0, 1, 2, 0, 1].map(rank);
     assert_eq!(verdicts(Save::default(), closes), [Emptied, Begins, GoesOn, Begins, GoesOn, Whole]);
+    let reordered = [2, 0, 1, 0, 1, 2].map(rank);
+    let twice_whole = [Begins, GoesOn, Whole, Begins, GoesOn, Whole];
+    assert_eq!(verdicts(found(15_000), reordered.clone()), twice_whole);
+    // In a file that this job has made, they may be the saves of a model that has gained a field.
+    let in_doubt = [Emptied, Begins, GoesOn, Begins, GoesOn, GoesOn];
+    assert_eq!(verdicts(Save::default(), reordered), in_doubt);
     assert_eq!(verdicts(found(15_000), [0, 1, 1].map(rank)), [Begins, GoesOn, GoesOn]);
 }
 
