@@ -874,3 +874,16 @@ A read of the disk does not say who asked for it. So a byte that only a scrub or
 | `strands::only_a_rank_that_waits_and_has_many_bytes_writes_its_own`, now `only_a_rank_that_has_many_bytes_writes_its_own_in_the_background_too` | as strict | It required that a rank which saves in the background writes no strand, which [was the fault](background.md). It now requires that it does. The rank with one piece still must not |
 
 `bearable` has a fifth case, and 125 seeds in place of 100, so that each case has as many as before.
+
+## Tests that failed by chance, and four that were too wide
+
+The new forms have had no second reader.
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `test_a_save_with_a_full_heap_does_not_end_the_process`, the `old_hosts_*` scripts | nothing. The faults were [the reserve's](bugs/full-heap-aborts-a-large-task.md) and [the logger's](bugs/log-lost-an-event.md) | the same |
+| `test_a_file_that_is_written_over_and_over_does_not_grow` | it lists the files' sizes when it fails. [The servers take less](bugs/holes-inflated-the-catalogs-reserve.md) | the same limit |
+| `no_flipped_bit_of_the_header_gives_cells_from_the_wrong_place` | Its second reader found that any change of type excused the whole file. Now only the retyped array is passed over, and only if its cells have another size and its padded size is the same | stricter |
+| `more_pieces_than_can_be_listed_still_add_up_to_a_whole_save` | Its second reader missed the reordered saves. They are back, and must be whole in another job's file. In a file that the job has made they must be in doubt, by [the rule](provisional-closes.md#a-file-that-grows) | stricter |
+| `restart_of_all_servers_leaves_no_room_for_a_save` | Its second reader found that it could end either way, and that its pacing need not fire. The disks are now slow from the first kill, and the other eight servers end once the save has begun to do without the first two. So it showed its bug in 8 runs of 8. [That is fixed](bugs/restart-of-all-servers-leaves-no-room-for-a-save.md), so it must hold, and its pacing must fire | stricter |
+| `two_short_outages_in_turn_leave_no_room` | **Its change in a0f07415 had made it blind**, says its second reader. In three runs of three the save ended about half a second before the second outage. Reads now have half the rate of writes, and it misses if the save has ended before either outage. It held in four runs of four, with saves of 77 s | stricter: both outages fall in the read-back again |

@@ -73,6 +73,8 @@ The three faults were an aggregator killed at 15 s, one paused at 23 s, and a se
 - **Among 217 disks, some stall in every save.** Servers logged four such stalls, one and one. The longest, of about 25 s, was not logged as a hung disk.
 - **A stall of a node's own disk can fail a task.** While one node's disk stood still under its mapped buffers, a task there found six servers "silent for 4s" and gave up. It was granted again, and the restart succeeded. That the one caused the other is inferred.
 - **The catalog's machines are 25 to 39% busy**, without what is stolen, and 28% during `bare`, when no job runs. At a sixteenth it was about 10%. The cause was not traced, and 400 servers may double it.
+  Later, on one busy machine, three idle members together took 12%, 22%, 45% and 69% of a core with 4, 25, 100 and 217 servers, and sent 0.07, 0.17, 0.8 and 2.7 MB/s.
+  By the code, each server makes one linearizable read a second, to follow the log. That has the head, whose policy lists every server. So the reads grow with the servers, and their bytes with the square.
 - **0.2's troubles did not return.** In the saves, our own faults caused the only four revocations that were not the end of a race. The first join took 2 s on default time-outs. But 0.2 met them on 771 machines, so this does not rule them out.
 
 **What we got wrong.** We predicted that everything would be a fifth to a third slower. `bare` was not slower at all, the calls in the job beat the prediction, and both with separate aggregators missed it.

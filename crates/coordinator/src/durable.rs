@@ -133,7 +133,9 @@ impl Attempt<'_> {
                     }
                     results.map(Event::Rebuilt)
                 }
-                Action::Redo(cells) => self.redo(cells, saves).await.map(Event::Redone),
+                Action::Redo(cells) => {
+                    self.redo_unless_back(&mut round, cells).await.map(Event::Redone)
+                }
                 Action::Retry(error) => {
                     if error.status == Status::NoSpace && !self.retry.is_refused() {
                         self.cleanup.start(self.target.clone());
@@ -358,7 +360,7 @@ impl Attempt<'_> {
         }
     }
 
-    async fn redo(
+    pub async fn redo(
         &mut self,
         cells: &BTreeSet<SavedCell>,
         saves: &[PlannedTask],

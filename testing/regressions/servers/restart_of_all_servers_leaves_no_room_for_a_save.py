@@ -2,19 +2,17 @@
 """Row 135: a save needs room only for the new checkpoint beside the kept ones.
 
 Ten servers have the room that docs/deploy.md asks for. All restart together when eight have synced their shares of a save, and two
-have not. With CONTROL=1 only one of those two restarts.
+have not. Those two end first, and the others as soon as the save has noticed. With CONTROL=1 only one of those two restarts.
 """
 import os
 
 from by_hand import CONTROL
 from guide_sized import PACED, SERVERS, guide_sized_site, paced
-from kit import NAMES, OK, SCRATCH, Job, MiB, deal, eventually, found_in, layout, may_not_fire, require, verdict
+from kit import NAMES, OK, SCRATCH, Job, MiB, deal, eventually, found_in, layout, require, verdict
 
 SIZE, UNSYNCED = 200 * MiB, 2
 load = layout(deal(SIZE, 65536, 4), SIZE)
 held = SCRATCH / "held"
-# Disks are paced only after the restart, and a save that waits for its servers writes no stripe then.
-may_not_fire("paced_disk.c")
 
 
 def have_the_others_synced():
@@ -36,10 +34,15 @@ with guide_sized_site(SIZE, keep=1, **paced(2.5, "held_seal.c")) as site:
         job.start("write", "f", 2)
         require(eventually(have_the_others_synced, 30), "the save was not written and synced")
         restarting = range(1 if CONTROL else len(SERVERS))
-        for server in restarting:
+        PACED.touch()
+        written = site.used_bytes()
+        for server in restarting[:UNSYNCED]:
+            site.end_server(server)
+        # If no quorum were left by then, the save would only wait.
+        require(eventually(lambda: site.used_bytes() >= written + MiB, 60), "the save did not begin to do without them")
+        for server in restarting[UNSYNCED:]:
             site.end_server(server)
         held.unlink()
-        PACED.touch()
         for server in restarting:
             site.start_server(server)
         saved = job.finish()

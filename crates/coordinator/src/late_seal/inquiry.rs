@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use sheaf_core::durable::{Answers, UnconfirmedParts};
-use sheaf_core::image::Part;
+use sheaf_core::image::{LostParts, Part};
 use sheaf_core::message::server::{Probe, ServerError};
 use sheaf_core::{ServerId, timeouts};
 
@@ -53,6 +53,8 @@ pub struct Findings {
     pub out: BTreeSet<ServerId>,
     /// The servers whose return has ended a rebuild, in this round or before.
     pub returned: BTreeSet<ServerId>,
+    /// What the round's rebuild does without, if more servers were out than parity covers, and may yet return.
+    pub lost_to_outage: Option<LostParts>,
 }
 
 impl Findings {
