@@ -29,7 +29,8 @@ static int at_finalize(MPI_Comm comm __attribute__((unused)), int key __attribut
     return MPI_SUCCESS;
 }
 
-static void before_init(void) {
+static void before_init(const void *caller) {
+    refuse_wrong_mpi(caller);
     /* MPI_Init may call PMPI_Init, which is this library's too. */
     static pthread_once_t once = PTHREAD_ONCE_INIT;
     pthread_once(&once, count_program);
@@ -55,11 +56,11 @@ static int after_init(int class) {
 /* Each name is passed on as itself, so that a profiler that comes later still sees MPI start. */
 #define INITIALIZERS(prefix)                                                                      \
     int prefix##_Init(int *count, char ***arguments) {                                            \
-        before_init();                                                                            \
+        before_init(__builtin_return_address(0));                                                 \
         return after_init(NEXT(prefix##_Init)(count, arguments));                                 \
     }                                                                                             \
     int prefix##_Init_thread(int *count, char ***arguments, int wanted, int *given) {             \
-        before_init();                                                                            \
+        before_init(__builtin_return_address(0));                                                 \
         return after_init(NEXT(prefix##_Init_thread)(count, arguments, wanted, given));           \
     }
 

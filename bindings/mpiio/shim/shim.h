@@ -478,6 +478,11 @@ int sync_file(struct file *file, void *caller);
 /* Before MPI_Finalize closes the file. Keeps that from committing it for a library's own sync. */
 void discount_library_syncs(struct file *file);
 
+/* wrong_mpi.c */
+
+/* Ends the process if the `caller` of MPI_Init uses another kind of MPI than this library. */
+void refuse_wrong_mpi(const void *caller);
+
 /* next.c */
 
 struct next {

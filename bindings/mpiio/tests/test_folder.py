@@ -6,7 +6,7 @@ import sys
 
 import test_clients
 import test_promises
-from rig import CLIENTS, TIMEOUT, Rig
+from rig import CLIENTS, LAUNCH, MPIS, TIMEOUT, Rig, library
 
 
 class Clients(test_clients.Clients):
@@ -78,6 +78,22 @@ class FlatClients(Rig):
         self.assertEqual(outcomes, {"other"})
         self.assertIn("found a symbolic link", said)
         self.assertEqual(list(outside.iterdir()), [])
+
+
+class WrongMpi(Rig):
+    folder_format = "flat"
+
+    def test_the_layer_of_another_mpi_names_the_right_one(self):
+        for mpi, other in zip(MPIS, reversed(MPIS)):
+            for compiler, source in [("mpicc", "path_writer.c"), ("mpifort", "field.f90")]:
+                with self.subTest(mpi=mpi, source=source):
+                    self.is_refused(mpi, other, self.compile(f"{compiler}.{mpi}", source), "sheaf:state", "a", 0, 2)
+        self.is_refused("openmpi", "mpich", sys.executable, "-c", "from mpi4py import MPI")
+
+    def is_refused(self, mpi, other, *command):
+        job = self.start(*LAUNCH[mpi], "-n", 1, "env", f"LD_PRELOAD={library(other)}", *command)
+        self.assertIn(f"Load {library(mpi).name}", job.communicate(timeout=TIMEOUT)[1])
+        self.assertEqual(job.returncode, 1)
 
 
 class Drafts(Rig):

@@ -14,7 +14,7 @@ use serde::Serialize;
 use sheaf_core::arrays::Contents;
 use sheaf_core::extents::Extents;
 use sheaf_core::{ByteRange, Checkpoint, FileName};
-use sheaf_fs::CheckedFile;
+use sheaf_fs::{CROWD, CheckedFile};
 use sheaf_local::options::LocationOption;
 use sheaf_netcdf::{Export, MAGIC_BYTES, is_netcdf};
 
@@ -142,10 +142,13 @@ impl Args {
         })?;
         let path = crew
             .lead("Exporting", || Ok(draft.as_ref().map(|it| OsString::from(it.1.draft_path()))))?;
-        let (_undertaker, draft, out) = match draft {
+        let (_undertaker, draft, mut out) = match draft {
             Some((undertaker, draft, out)) => (Some(undertaker), Some(draft), out),
             None => (None, None, open_draft(path.unwrap_or_default().as_ref())?),
         };
+        if !is_alone || crew.threads() >= CROWD {
+            out.expect_crowd();
+        }
 
         let regions = Vec::from_iter(
             ranges.iter().map(|it| Region { length: it.len(), offsets: [it.start] }),
@@ -179,8 +182,10 @@ impl Args {
 fn open_draft(path: &Path) -> Result<CheckedFile> {
     let open =
         |reads| File::options().read(reads).write(true).custom_flags(libc::O_NOFOLLOW).open(path);
-    let opened = open(false)
-        .and_then(|file| if CheckedFile::reads_back(&file)? { open(true) } else { Ok(file) });
+    let opened = open(false).and_then(|file| {
+        let reads = CheckedFile::reads_back(&file)? || CheckedFile::is_in_memory(&file);
+        if reads { open(true) } else { Ok(file) }
+    });
     let unseen = || {
         format!("cannot open {}, which must be in a folder that all ranks share", path.display())
     };

@@ -18,6 +18,7 @@ use sheaf_core::{
 };
 
 use crate::context::Context;
+use crate::copiers::Copiers;
 use crate::lease::Lease;
 use crate::pool::AggregatorPool;
 use crate::restarts::Seals;
@@ -68,6 +69,8 @@ pub struct Attempt<'a> {
     /// Set if its checkpoint must have a copy of all that it inherits. Writers share no stripe of
     /// this size.
     pub copies_inherited: Option<u64>,
+    /// The ranks that may share that copy, if it is a close.
+    pub copiers: Option<Copiers>,
     /// What its job's `SHEAF_COMPRESS` says.
     pub asked_compression: Compression,
     /// The encoded list of arrays that goes with each manifest that it stores. None, unless they are set.
@@ -116,6 +119,7 @@ impl<'a> Attempt<'a> {
             last_read: None,
             target: String::new(),
             copies_inherited: None,
+            copiers: None,
             asked_compression: Compression::Off,
             lists: Vec::new(),
             yielding,

@@ -16,6 +16,7 @@ mod client;
 mod commit;
 mod context;
 mod coordinator;
+mod copiers;
 mod crowding;
 mod deputy;
 mod dispatch;
@@ -56,6 +57,7 @@ pub use client::{
 };
 pub use context::Context;
 pub use coordinator::Coordinator;
+pub use copiers::{CopiedShare, Copiers, CopyOrder, CopyShare};
 pub use deputy::deputy_service;
 pub use maintenance::Maintenance;
 pub use sheaf_core::draft::OpenFlags;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use sheaf::drafts::{ByteRange, Departure, JobDraft, Session, Vouching, decode, encode};
+use sheaf::drafts::{ByteRange, Copiers, Departure, JobDraft, Session, Vouching, decode, encode};
 use sheaf::drafts::{Draft, DraftTicket, FIRST_REVISION, FileName, MAX_DEPTH, OpenFlags, RunId};
 use sheaf::{Piece, RankMemory, SheafError, Status};
 use sheaf_core::draft::{Stage, Writers};
@@ -576,8 +576,10 @@ impl OpenDraft {
     /// writes, which had `declared` bytes.
     pub fn commit_and_end(&mut self, comm: Comm, declared: u64, edits: &Edits) -> Result<()> {
         let edits = edits.of_all(comm);
-        let committed =
-            self.take_owned().map_or(Ok(()), |draft| self.commit_close(draft, declared, &edits));
+        let owned = self.take_owned();
+        let committed = self.stored.session.with_copiers(comm, |copiers| {
+            owned.map_or(Ok(()), |draft| self.commit_close(draft, declared, &edits, copiers))
+        });
         comm.agree(committed).inspect_err(|_| self.share_failure(comm))
     }
 
@@ -585,11 +587,14 @@ impl OpenDraft {
     /// the draft when it commits, so a second member is made for that.
     pub fn commit_and_stay(&mut self, comm: Comm, declared: u64, edits: &Edits) -> Result<()> {
         let edits = edits.of_all(comm);
-        let committed = comm.lead(|| {
+        let committed = self.stored.session.with_copiers(comm, |copiers| {
+            if comm.rank > 0 {
+                return Ok(());
+            }
             let (second, _) = self.join_again(false)?;
-            self.commit_close(second, declared, &edits)
+            self.commit_close(second, declared, &edits, copiers)
         });
-        committed.inspect_err(|_| self.share_failure(comm))
+        comm.agree(committed).inspect_err(|_| self.share_failure(comm))
     }
 
     /// Commits the draft, which must have been synced, as the next checkpoint of the `other` file. That
@@ -605,7 +610,7 @@ impl OpenDraft {
             .and_then(|()| check())
             .and_then(|()| heir.make_uncommitted());
         match inherited {
-            Ok(()) => self.commit(draft, heir.known_size(), None).map(drop),
+            Ok(()) => self.commit(draft, heir.known_size(), None, Copiers::NONE).map(drop),
             Err(error) => {
                 self.leave(draft, true);
                 Err(error)
@@ -722,16 +727,28 @@ impl OpenDraft {
         self.owned.take()
     }
 
-    fn commit_close(&self, draft: Draft, declared: u64, edits: &Edits) -> Result<()> {
-        let closes =
-            self.commit(draft, declared, Some(edits).filter(|_| !self.options.is_update))?;
+    fn commit_close(
+        &self,
+        draft: Draft,
+        declared: u64,
+        edits: &Edits,
+        copiers: Copiers,
+    ) -> Result<()> {
+        let edits = Some(edits).filter(|_| !self.options.is_update);
+        let closes = self.commit(draft, declared, edits, copiers)?;
         endings::note_commit(&self.name, self.job_draft().id, closes);
         Ok(())
     }
 
     /// Gives how many closes in a row have been provisional.
-    fn commit(&self, mut draft: Draft, declared: u64, edits: Option<&Edits>) -> Result<u64> {
-        let outcome = self.stored.session.wait(draft.close(declared, edits));
+    fn commit(
+        &self,
+        mut draft: Draft,
+        declared: u64,
+        edits: Option<&Edits>,
+        copiers: Copiers,
+    ) -> Result<u64> {
+        let outcome = self.stored.session.close(&mut draft, declared, edits, copiers);
         if outcome.is_ok() && self.options.flags.by_path {
             looks::show(self.stored.session, &self.name);
         }

@@ -20,9 +20,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_core::arrays::Contents;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::{Stamp, flat_image, object_path};
-use sheaf_core::image::Manifest;
+use sheaf_core::image::{Manifest, Root};
 use sheaf_core::{AttemptId, ByteRange, SheafError, Status, timeouts};
-use sheaf_fs::OpenFile;
+use sheaf_fs::{OpenFile, OpenMode};
 use sheaf_net::{Budget, Buffer};
 use sheaf_store::Image;
 
@@ -200,6 +200,18 @@ impl Save {
 }
 
 impl Folder {
+    /// Whether an image in `dir` may be able to share blocks with another.
+    pub async fn may_share_blocks(&self, dir: &str) -> bool {
+        self.files.may_clone(dir).await
+    }
+
+    /// Whether the checkpoint at `root` is known to be in this machine's memory or on its own disk.
+    pub async fn is_local(&self, root: &Root) -> bool {
+        let Some(part) = root.parts.first() else { return false };
+        let file = self.files.open(&object_path(&root.dir, part.object), OpenMode::Read).await;
+        file.is_ok_and(|file| file.is_in_memory() || file.bypasses_cache())
+    }
+
     /// Has `fill` write a new file of `size` bytes at `path`, which is as private as the file `model`.
     pub(super) async fn fill_like<F: Future<Output = Result<(), SheafError>>>(
         &self,

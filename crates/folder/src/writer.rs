@@ -1,11 +1,12 @@
 //! Writing one segment to a folder: to a file of its own, or into the image of a flat checkpoint.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join;
+use parking_lot::Mutex;
 use sheaf_core::codec::checksum;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::{Format, flat_image, object_path};
@@ -26,6 +27,8 @@ pub(super) const BLOCKS_PER_STRIPE: u64 = 16;
 const PAGES_PER_STRIPE: u64 = 256;
 /// A node runs six tasks, so this keeps all its windows busy.
 const WINDOWS_ON_TRUST: usize = 2;
+/// No file system that can share blocks has larger ones.
+const SHARED_BLOCK: u64 = 64 << 10;
 
 pub(crate) struct FolderWriter {
     folder: Folder,
@@ -36,8 +39,11 @@ pub(crate) struct FolderWriter {
     end: AtomicU64,
     /// The image that all writers share, if the format is flat.
     image: Option<LazyFile>,
+    /// The ranges in which that shares the blocks of an earlier image.
+    shared: Mutex<Vec<ByteRange>>,
     /// See [`OpenFile::write_or_abandon`]. Never so if there is an image, which outlives its writers.
     may_abandon: bool,
+    is_in_crowd: AtomicBool,
     progress: Progress,
 }
 
@@ -95,7 +101,9 @@ impl Folder {
             own: LazyFile::new(object, object_path(dir, object), OpenMode::Create),
             end: AtomicU64::new(0),
             image: (format == Format::Flat).then_some(image),
+            shared: Mutex::default(),
             may_abandon: may_abandon && format == Format::Segments,
+            is_in_crowd: AtomicBool::new(false),
             progress,
         })
     }
@@ -127,12 +135,19 @@ impl FolderWriter {
         (self.folder.stripe / PAGES_PER_STRIPE).max(1)
     }
 
+    fn is_shared(&self, range: ByteRange) -> bool {
+        self.shared.lock().iter().any(|shared| shared.intersect(range) == Some(range))
+    }
+
     async fn open(&self, target: &LazyFile, path: &str) -> Result<Arc<dyn OpenFile>, SheafError> {
         let files = &self.folder.files;
         let mut opened = files.open(path, target.mode).await;
         if opened.as_ref().is_err_and(may_be_stale) {
             self.folder.make_way_for(&self.dir, target.object).await?;
             opened = files.open(path, target.mode).await;
+        }
+        if self.is_in_crowd.load(Relaxed) {
+            opened.iter().for_each(|file| file.expect_crowd());
         }
         opened.map_err(files.error("write", path)).map_err(as_write_error)
     }
@@ -150,6 +165,7 @@ impl FolderWriter {
         let file = target.file.get_or_try_init(|| self.open(target, path)).await?;
         let written = match offset {
             Some(offset) if self.may_abandon => file.write_or_abandon(offset, bytes).await,
+            None if self.is_shared(places.hull()) => Ok(()),
             _ => file.write(places, bytes).await,
         };
         if let Err(error) = written.map_err(files.error("write", path)) {
@@ -205,6 +221,24 @@ impl SegmentWriter for FolderWriter {
         match &self.image {
             Some(image) => self.write(image, extents.clone(), None, bytes).await,
             None => self.put(bytes).await,
+        }
+    }
+
+    fn expect_crowd(&self) {
+        self.is_in_crowd.store(true, Relaxed);
+    }
+
+    async fn share_blocks(&self, dir: &str, image: ObjectId, range: ByteRange) {
+        let start = range.start.next_multiple_of(SHARED_BLOCK);
+        let end = range.end - range.end % SHARED_BLOCK;
+        let Some(own) = self.image.as_ref().filter(|_| start < end) else { return };
+        let (files, source) = (&self.folder.files, object_path(dir, image));
+        let blocks = ByteRange::new(start, end);
+        // The read that follows must check those blocks. The page cache may have good bytes for rotten ones.
+        if files.clone_range(&source, &own.path, blocks).await.is_ok()
+            && files.drop_cached(&source).await.is_ok()
+        {
+            self.shared.lock().push(blocks);
         }
     }
 

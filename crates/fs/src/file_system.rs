@@ -63,6 +63,8 @@ pub trait OpenFile: Send + Sync {
     fn is_in_memory(&self) -> bool {
         false
     }
+    /// Says that a [crowd](crate::CROWD) on this machine is writing it. That only affects speed.
+    fn expect_crowd(&self) {}
     /// An offset from `from` on, up to which there are only holes. It may be past the file's end.
     async fn skip_holes(&self, from: u64) -> io::Result<u64> {
         Ok(from)

@@ -16,6 +16,7 @@ mod site;
 mod sys;
 
 pub use data::checked_file::CheckedFile;
+pub use data::crowded::CROWD;
 pub use data::file_io::has_large_sectors;
 pub use data::leases::has_writers;
 pub use data::shared_writes::SharedWrites;

@@ -108,3 +108,46 @@ pub fn write_from(
         unsafe { libc::pwrite64(file.as_raw_fd(), address.cast(), length, offset.cast_signed()) };
     Errno::result(written).map(isize::cast_unsigned)
 }
+
+/// Copies `bytes` to `offset` in `file` through a mapping, and says whether all have arrived.
+///
+/// The kernel makes the copy. A store by this process would raise SIGBUS if the file system were full.
+pub fn write_through_mapping(file: &File, offset: u64, bytes: &[u8]) -> bool {
+    /// No machine has larger pages.
+    const PAGE: u64 = 64 << 10;
+    let before = (offset % PAGE) as usize;
+    let (start, length) = ((offset - offset % PAGE).cast_signed(), before + bytes.len());
+    let (access, anywhere) = (libc::PROT_READ | libc::PROT_WRITE, std::ptr::null_mut());
+    let span = |iov_base| libc::iovec { iov_base, iov_len: bytes.len() };
+    // SAFETY: The mapping is new, and nothing else knows of it. The kernel writes only within it, and
+    // only reads `bytes`.
+    unsafe {
+        let mapped =
+            libc::mmap(anywhere, length, access, libc::MAP_SHARED, file.as_raw_fd(), start);
+        if mapped == libc::MAP_FAILED {
+            return false;
+        }
+        let (to, from) = (span(mapped.byte_add(before)), span(bytes.as_ptr().cast_mut().cast()));
+        let copied =
+            libc::process_vm_readv(libc::getpid(), &raw const to, 1, &raw const from, 1, 0);
+        libc::munmap(mapped, length);
+        usize::try_from(copied) == Ok(bytes.len())
+    }
+}
+
+/// Makes `range` of `target` share the blocks of that range of `source`.
+pub fn clone_range(source: &File, target: &File, range: ByteRange) -> nix::Result<()> {
+    // A length of zero would mean all the rest of the file.
+    if range.is_empty() {
+        return Ok(());
+    }
+    let request = libc::file_clone_range {
+        src_fd: source.as_raw_fd().into(),
+        src_offset: range.start,
+        src_length: range.len(),
+        dest_offset: range.start,
+    };
+    // SAFETY: `FICLONERANGE` only reads the request.
+    let result = unsafe { libc::ioctl(target.as_raw_fd(), libc::FICLONERANGE, &raw const request) };
+    Errno::result(result).map(drop)
+}

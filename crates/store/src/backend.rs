@@ -113,6 +113,13 @@ pub trait SegmentWriter: Send + Sync {
         self.put(bytes).await
     }
 
+    /// Says, before any write, that many cores of this machine write its flat image. That only affects speed.
+    fn expect_crowd(&self) {}
+
+    /// Lets its flat image share the blocks of a `range` with the `image` in `dir`, if it can. It must then be
+    /// given just those bytes for that range, read after this call, and need only note their checksums.
+    async fn share_blocks(&self, _dir: &str, _image: ObjectId, _range: ByteRange) {}
+
     /// As [`Self::put_window`], for bytes that it may take from a rank as it has room for them.
     async fn put_untaken(&self, extents: &Extents, window: &Untaken) -> Result<Blob, SheafError> {
         let (bytes, _room) = window.take_whole().await?;

@@ -20,6 +20,7 @@ use sheaf_net::{InjectedBug, JoinHandle};
 #[cfg(doc)]
 use super::DraftAccess;
 use super::{DraftTicket, StoreClient, Vouching};
+use crate::Copiers;
 
 /// One open's membership of a draft. If it is dropped, it ends when its lease lapses, as after a
 /// crash.
@@ -35,6 +36,7 @@ pub struct Draft {
     inherits_from: BTreeSet<AttemptId>,
     unconfirmed: Option<Departure>,
     vouching: Option<Vouching>,
+    copiers: Option<Copiers>,
     _lease: JoinHandle<Result<(), SheafError>>,
 }
 
@@ -153,6 +155,7 @@ impl StoreClient {
             unconfirmed: None,
             inherits_from: revision.checkpoint.root.attempts.clone(),
             vouching: voucher.map(|voucher| Vouching::start(&self.context.host, voucher)),
+            copiers: None,
             _lease: lease,
         };
         let begun_from =
@@ -168,6 +171,11 @@ impl Draft {
     /// The run that stands for this open. A draft that no other open shares is named after it.
     pub fn owner(&self) -> RunId {
         self.id.run
+    }
+
+    /// Has the next close give its copy to `copiers`, if the file is flat and large enough.
+    pub fn share_copies_with(&mut self, copiers: Copiers) {
+        self.copiers = Some(copiers);
     }
 
     /// Commits the draft as the file's next checkpoint, unless the file has its bytes already. The
@@ -194,6 +202,7 @@ impl Draft {
         attempt.last_epoch = self.last_epoch;
         attempt.report.bytes = declared;
         attempt.inherits_from = self.inherits_from.clone();
+        attempt.copiers = self.copiers.take();
         let backend = &self.client.context.backend;
         let outcome = backend.commit_draft(attempt, &self.file, self.draft, edits).await;
         self.leave(outcome.is_err()).await;

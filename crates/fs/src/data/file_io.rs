@@ -12,6 +12,7 @@
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, IoSlice};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{OnceLock, Weak};
 
 use bytes::Bytes;
@@ -23,6 +24,7 @@ use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 use sheaf_net::Buffer;
 
+use crate::data::crowded::write_in_crowd;
 use crate::names::beneath::{Dir, FILE_MODE};
 use crate::names::client_cache::ClientCache;
 use crate::names::marks;
@@ -51,6 +53,9 @@ pub struct FileIo {
     /// The size of the smallest hole that must stay one.
     block: u64,
     is_in_memory: bool,
+    /// Whether it may be written through a mapping, and whether it is.
+    may_map: bool,
+    is_mapped: AtomicBool,
     read_back: ReadBack,
     /// NFS lets a write report that earlier ones were dropped, and the next sync then succeeds.
     writes_report_losses: bool,
@@ -124,9 +129,10 @@ impl FileIo {
         let reads_back = mode != OpenMode::Read && read_back.is_needed();
         let file_system = cache.type_of(&parent)?;
         let prefers_direct = PREFER_DIRECT.contains(&file_system);
+        let wants_map = file_system == TMPFS_MAGIC && mode == OpenMode::Write;
         let access = match mode {
             OpenMode::Read => OFlags::RDONLY,
-            _ if reads_back => OFlags::RDWR,
+            _ if reads_back || wants_map => OFlags::RDWR,
             _ => OFlags::WRONLY,
         };
         let (cached, found) = if mode == OpenMode::Create {
@@ -141,10 +147,9 @@ impl FileIo {
             OpenMode::CreateShared => check_only_name(dir, path, found.ino())?,
             _ => {}
         }
-        if reads_back {
-            // An image that seems to have been read by another program is copied, which only takes time.
-            rustix::fs::fcntl_setfl(&cached, OFlags::NOATIME).ok();
-        }
+        // An image that seems to have been read by another program is copied, which only takes time.
+        let leaves_no_trace =
+            (reads_back || wants_map) && rustix::fs::fcntl_setfl(&cached, OFlags::NOATIME).is_ok();
         let open_direct = || {
             let (direct, again) = dir.open_file(path, access | OFlags::DIRECT).ok()?;
             // The name may have been given to another file between the two calls.
@@ -157,6 +162,8 @@ impl FileIo {
             direct,
             block,
             is_in_memory: file_system == TMPFS_MAGIC,
+            may_map: wants_map && leaves_no_trace,
+            is_mapped: AtomicBool::new(false),
             read_back,
             writes_report_losses: file_system == NFS_SUPER_MAGIC,
             reported_loss: OnceLock::new(),
@@ -169,6 +176,10 @@ impl FileIo {
 
     pub fn is_in_memory(&self) -> bool {
         self.is_in_memory
+    }
+
+    pub fn expect_crowd(&self) {
+        self.is_mapped.store(self.may_map, Relaxed);
     }
 
     /// The descriptor for the start of a transfer of `bytes` at `offset`, and how many it takes.
@@ -232,6 +243,9 @@ impl FileIo {
     }
 
     fn write_one(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.is_mapped.load(Relaxed) {
+            return write_in_crowd(&self.cached, offset, bytes);
+        }
         let (file, length) = self.choose(bytes, offset);
         file.write_all_at(&bytes[..length], offset)?;
         self.cached.write_all_at(&bytes[length..], offset + length as u64)
@@ -293,6 +307,10 @@ impl FileIo {
             buffer = rest;
         }
         Ok(())
+    }
+
+    pub fn clone_range(&self, source: &File, range: ByteRange) -> io::Result<()> {
+        Ok(sys::clone_range(source, &self.cached, range)?)
     }
 
     pub fn free(&self, place: ByteRange) {

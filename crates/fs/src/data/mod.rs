@@ -1,6 +1,7 @@
 //! The bytes in files.
 
 pub mod checked_file;
+pub mod crowded;
 pub mod file_io;
 pub mod layout;
 pub mod leases;
@@ -12,6 +13,7 @@ use std::io;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use sheaf_core::ByteRange;
 
 use crate::OpenFile;
 
@@ -55,6 +57,15 @@ pub trait Data: Send + Sync {
     /// How many more bytes the folder's file system has room for, if it says. A quota may allow fewer.
     async fn free_bytes(&self) -> Option<u64> {
         None
+    }
+    /// Whether files in `dir` may be able to share blocks, as on XFS and Btrfs.
+    async fn may_clone(&self, _dir: &str) -> bool {
+        false
+    }
+    /// Makes a `range` of the file `to`, which may be opened with [`OpenMode::Write`], share the blocks of
+    /// that range of `from`. The range is of whole blocks. Any sync of `to` makes this durable.
+    async fn clone_range(&self, _from: &str, _to: &str, _range: ByteRange) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
     }
     /// Begins to watch who reads the files in `dir`, if this machine can.
     async fn watch_readers(&self, _dir: &str) -> Option<Box<dyn Readers>>;

@@ -4,10 +4,13 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use nix::sys::statfs::{BTRFS_SUPER_MAGIC, XFS_SUPER_MAGIC};
 use rustix::fs::{self, Advice, OFlags};
+use sheaf_core::ByteRange;
 use sheaf_net::os::descriptor_limit;
 
 use super::{OsFolder, check_changeable, fill_new, read_whole};
+use crate::data::file_io::FileIo;
 use crate::data::layout::stripe_of;
 use crate::data::readers::OsReaders;
 use crate::names::beneath::{Dir, FILE_MODE};
@@ -73,6 +76,22 @@ impl Data for OsFolder {
         let found = self.look("", |root: &Dir, _: &str| Ok(fs::fstatvfs(root)?)).await.ok()?;
         // Some file systems report no blocks at all.
         (found.f_blocks > 0).then(|| found.f_bavail.saturating_mul(found.f_frsize))
+    }
+
+    async fn may_clone(&self, dir: &str) -> bool {
+        let cache = self.cache.clone();
+        let type_of = move |root: &Dir, dir: &str| cache.type_of(&root.open_dir(dir)?);
+        // Not the file systems of networks, where a further descriptor may take another's error.
+        matches!(self.look(dir, type_of).await, Ok(XFS_SUPER_MAGIC | BTRFS_SUPER_MAGIC))
+    }
+
+    async fn clone_range(&self, from: &str, to: &str, range: ByteRange) -> io::Result<()> {
+        let (cache, from) = (self.cache.clone(), from.to_owned());
+        let clone = move |root: &Dir, to: &str| {
+            let (source, _) = root.open_file(&from, OFlags::RDONLY)?;
+            FileIo::open(&cache, root, to, OpenMode::Write)?.clone_range(&source, range)
+        };
+        self.change(to, clone).await
     }
 
     async fn watch_readers(&self, dir: &str) -> Option<Box<dyn Readers>> {

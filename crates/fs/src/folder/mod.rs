@@ -295,6 +295,10 @@ impl OpenFile for OsFile {
         self.file.lock().as_deref().is_some_and(FileIo::is_in_memory)
     }
 
+    fn expect_crowd(&self) {
+        self.file().expect_crowd();
+    }
+
     async fn skip_holes(&self, from: u64) -> io::Result<u64> {
         Ok(self.with(move |file| file.skip_holes(from)).await)
     }

@@ -11,6 +11,7 @@
 mod allowance;
 mod append;
 mod cache;
+mod copiers;
 mod direct;
 mod fetch;
 mod ranges;
@@ -31,6 +32,7 @@ pub use sheaf_core::{ByteRange, FileName, MAX_FILE_SIZE, RunId};
 use sheaf_net::os::variables::environment;
 
 pub use self::append::Appender;
+pub use self::copiers::Copiers;
 pub use self::direct::DirectReader;
 pub use self::session::Session;
 use crate::launcher::JobLauncher;

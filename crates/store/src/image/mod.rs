@@ -5,6 +5,7 @@
 
 mod cached;
 mod fills;
+mod in_place;
 mod indexes;
 mod runs;
 mod stored_window;

@@ -18,6 +18,18 @@ use crate::{Context, Share, VerifyReport};
 /// Segments that are read at a time.
 const AT_ONCE: usize = 16;
 
+async fn read_segment(
+    context: Context,
+    reader: Arc<dyn SegmentReader>,
+    segment: Arc<Segment>,
+) -> Result<(), SheafError> {
+    for entry in retrying(&context, || reader.entries(&segment)).await? {
+        let all = ByteRange::at(0, entry.data.length());
+        retrying(&context, || reader.read_entry(&entry, all, None)).await?;
+    }
+    Ok(())
+}
+
 impl InFolder {
     pub(super) async fn verify_all(
         &self,
@@ -115,18 +127,15 @@ impl InFolder {
         if report.unreadable.is_none() {
             report.unreadable = retrying(context, || reader.arrays(checkpoint)).await.err();
         }
-        let read_with = async |reader: &dyn SegmentReader, segment: &Segment| {
-            for entry in retrying(context, || reader.entries(segment)).await? {
-                let all = ByteRange::at(0, entry.data.length());
-                retrying(context, || reader.read_entry(&entry, all, None)).await?;
-            }
-            Ok::<_, SheafError>(())
+        // A task for each, or one thread would compute all the checksums.
+        let read_with = |reader, segment: &Arc<Segment>| {
+            context.host.task(read_segment(context.clone(), reader, segment.clone()))
         };
         let read = async |segment: &Arc<Segment>| {
-            let Err(error) = read_with(&*reader, segment).await else { return Ok(()) };
+            let Err(error) = read_with(reader.clone(), segment).await else { return Ok(()) };
             // It may have expired under a hold.
             let Some(moved) = self.folder.find_held(checkpoint).await else { return Err(error) };
-            read_with(&*self.folder.uncached_reader(&moved.root.dir), segment).await
+            read_with(self.folder.uncached_reader(&moved.root.dir), segment).await
         };
         let reads = segments.iter().map(|segment| read(segment).map(|read| (segment.bytes, read)));
         let mut reads = futures::stream::iter(reads.collect::<Vec<_>>()).buffer_unordered(AT_ONCE);

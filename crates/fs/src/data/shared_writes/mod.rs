@@ -180,6 +180,10 @@ impl OpenFile for Writer {
         self.0.file.read(places, buffer).await
     }
 
+    fn expect_crowd(&self) {
+        self.0.file.expect_crowd();
+    }
+
     async fn set_length(&self, length: u64) -> io::Result<()> {
         let descriptor = self.0.clone();
         self.0.start(async move { descriptor.file.set_length(length).await }).await
