@@ -113,6 +113,7 @@ Older entries use words that the code has since dropped:
 | [lustre](lustre.md) | A new file's sync makes names durable, and no error chooses the less safe way |
 | [joining](joining.md) | Ranks meet through one private file for each run |
 | [folder-drafts](folder-drafts.md) | A draft is a directory with numbered records, and its close is an ordinary save |
+| [flat-close](flat-close.md) | The waiting ranks share the copy of a flat close, unchanged blocks are shared, and why the mount stays slow |
 | [stored-drafts](stored-drafts.md) | One draft protocol for every format, without a clock, whose closes count once for `keep` |
 | [folder-faults](folder-faults.md) | The simulator has a file system with stale caches and lost replies. What that found |
 | [folder-file-system](folder-file-system.md) | No link is followed, reading never writes, and every writer hears of an error that the kernel tells once |
