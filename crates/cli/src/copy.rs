@@ -9,12 +9,11 @@ use sheaf_core::arrays::Contents;
 use sheaf_core::expiry::Pin;
 use sheaf_core::{ByteRange, FileName};
 use sheaf_local::CommandClient;
-use sheaf_local::options::{LocationOption, connect_to};
+use sheaf_local::options::connect_to;
 
 use crate::export::Copied;
 use crate::files::file_name;
-use crate::output::Output;
-use crate::shared::{Crew, CrewOption, Feed, Named, PieceList, Source};
+use crate::shared::{Crew, Feed, Named, PieceList, SharedOptions, Source};
 
 /// Copy a checkpoint to another folder or cluster, and pin it there
 ///
@@ -36,25 +35,21 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     checkpoint: Option<u64>,
     #[command(flatten)]
-    location: LocationOption,
-    #[command(flatten)]
-    crew: CrewOption,
-    #[command(flatten)]
-    output: Output,
+    shared: SharedOptions,
 }
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let client = self.location.connect()?;
+        let client = self.shared.location.connect()?;
         let cannot_copy = || format!("cannot copy to {}", self.to.display());
         let target = connect_to(&self.to).with_context(cannot_copy)?;
         let named = Named::new(self.file.clone(), self.checkpoint);
-        self.crew.run(pinning_all(target.site.location()), None, |crew| {
+        self.shared.crew.run(pinning_all(target.site.location()), None, |crew| {
             Source::with(crew, [(&client, &named)], |crew, [source]| {
                 let copied = copy(crew, source, &target).with_context(cannot_copy)?;
                 let text =
                     format_args!("Copied {copied} to {}, where it is pinned.", self.to.display());
-                crew.print(&self.output, &copied, text)
+                crew.print(&self.shared.output, &copied, text)
             })
         })
     }

@@ -10,12 +10,10 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use sheaf_core::arrays::Array;
 use sheaf_core::{Checkpoint, FileName};
-use sheaf_local::options::LocationOption;
 use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
 use crate::cells::arrays_of;
-use crate::output::Output;
-use crate::shared::{BLOCK, Crew, CrewOption, Named, Part, Region, Source, scan};
+use crate::shared::{BLOCK, Crew, Named, Part, Region, SharedOptions, Source, scan};
 
 /// Print a digest of each array of a checkpoint
 ///
@@ -31,11 +29,7 @@ pub struct Args {
     #[arg(value_name = "FILE[@N]", value_parser = Named::parse)]
     file: Named,
     #[command(flatten)]
-    location: LocationOption,
-    #[command(flatten)]
-    crew: CrewOption,
-    #[command(flatten)]
-    output: Output,
+    shared: SharedOptions,
 }
 
 #[derive(Serialize)]
@@ -62,14 +56,11 @@ impl fmt::Display for Digests<'_> {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let client = self.location.connect()?;
-        self.crew.run(client.site.location(), Some(Path::new(".")), |crew| {
-            Source::with(crew, [(&client, &self.file)], |crew, [source]| {
-                let arrays = digest(crew, source)?;
-                let digests =
-                    Digests { file: &source.file, checkpoint: source.kept.number, arrays };
-                crew.print(&self.output, &digests, &digests)
-            })
+        let client = self.shared.location.connect()?;
+        self.shared.read([(&client, &self.file)], Some(Path::new(".")), |crew, [source]| {
+            let arrays = digest(crew, source)?;
+            let digests = Digests { file: &source.file, checkpoint: source.kept.number, arrays };
+            crew.print(&self.shared.output, &digests, &digests)
         })
     }
 }

@@ -15,15 +15,13 @@ use sheaf_core::arrays::Contents;
 use sheaf_core::extents::Extents;
 use sheaf_core::{ByteRange, Checkpoint, FileName};
 use sheaf_fs::{CROWD, CheckedFile};
-use sheaf_local::options::LocationOption;
 use sheaf_netcdf::{Export, MAGIC_BYTES, is_netcdf};
 
 use crate::export_target::refuse_stored_name;
 use crate::files::file_name;
 use crate::format::{Format, Without};
-use crate::output::Output;
 use crate::replacement::Replacement;
-use crate::shared::{Crew, CrewOption, Named, Part, Region, Source, scan};
+use crate::shared::{Crew, Named, Part, Region, SharedOptions, Source, scan};
 use crate::show::Size;
 use crate::undertaker::Undertaker;
 use crate::{array_list, export_signals};
@@ -58,11 +56,7 @@ pub struct Args {
     #[command(flatten)]
     without: Without,
     #[command(flatten)]
-    location: LocationOption,
-    #[command(flatten)]
-    crew: CrewOption,
-    #[command(flatten)]
-    output: Output,
+    shared: SharedOptions,
 }
 
 /// What an export, an import or a copy did.
@@ -86,17 +80,15 @@ impl fmt::Display for Copied<'_> {
 impl Args {
     pub fn run(self) -> Result<()> {
         export_signals::watch()?;
-        let client = self.location.connect()?;
+        let client = self.shared.location.connect()?;
         let named = Named::new(self.file.clone(), self.checkpoint);
         let out = std::path::absolute(&self.out)?;
-        self.crew.run(client.site.location(), out.parent(), |crew| {
-            Source::with(crew, [(&client, &named)], |crew, [source]| {
-                let exported = self.export(crew, source, &client.site.path);
-                let copied =
-                    exported.with_context(|| format!("cannot export to {}", self.out.display()))?;
-                let text = format_args!("Exported {copied} to {}.", self.out.display());
-                crew.print(&self.output, &copied, text)
-            })
+        self.shared.read([(&client, &named)], out.parent(), |crew, [source]| {
+            let exported = self.export(crew, source, &client.site.path);
+            let copied =
+                exported.with_context(|| format!("cannot export to {}", self.out.display()))?;
+            let text = format_args!("Exported {copied} to {}.", self.out.display());
+            crew.print(&self.shared.output, &copied, text)
         })
     }
 

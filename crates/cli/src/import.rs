@@ -14,13 +14,11 @@ use sheaf_core::extents::Extents;
 use sheaf_core::folder::Stamp;
 use sheaf_core::{ByteRange, Checkpoint, FileName};
 use sheaf_fs::{Signpost, stamp_of};
-use sheaf_local::options::LocationOption;
 use sheaf_netcdf::{Import, MAGIC_BYTES, is_netcdf};
 
 use crate::export::Copied;
 use crate::format::{Format, Without};
-use crate::output::Output;
-use crate::shared::{CrewOption, Feed, PieceList};
+use crate::shared::{Feed, PieceList, SharedOptions};
 use crate::{array_list, show};
 
 /// Save a netCDF file, or an ordinary one, as a checkpoint
@@ -55,11 +53,7 @@ pub struct Args {
     #[command(flatten)]
     without: Without,
     #[command(flatten)]
-    location: LocationOption,
-    #[command(flatten)]
-    crew: CrewOption,
-    #[command(flatten)]
-    output: Output,
+    shared: SharedOptions,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -84,14 +78,14 @@ impl Args {
             ensure!(is_same, "{} has changed while it was read", input.display());
             Ok(opened)
         });
-        let client = self.location.connect()?;
+        let client = self.shared.location.connect()?;
         let name = client.stored_name(&name)?;
         // Only the very file that is imported may be replaced, and only if none of its bytes are lost.
         let target = client.site.path.join(name.as_str());
         let adopts =
             stamp_among(stamps.into_iter().flatten(), &target).filter(|_| !self.converts());
         let location = client.site.location().with_options(|options| options.adopts = adopts);
-        self.crew.run(location, None, |crew| {
+        self.shared.crew.run(location, None, |crew| {
             let opened = opened?;
             let (number, version) = crew.lead("Importing", || {
                 let next = || client.file(&name).map(|it| it.highest_number().0.saturating_add(1));
@@ -119,7 +113,7 @@ impl Args {
             let arrays = opened.arrays.iter().flat_map(Contents::iter).count();
             let copied = Copied { file: &name, checkpoint: number, size, data_bytes, arrays };
             crew.print(
-                &self.output,
+                &self.shared.output,
                 &copied,
                 format_args!("Imported {} as {copied}.", input.display()),
             )

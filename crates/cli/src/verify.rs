@@ -8,11 +8,9 @@ use serde_json::json;
 use sheaf_coordinator::{Share, VerifyReport};
 use sheaf_core::{FileName, Status};
 use sheaf_local::CommandClient;
-use sheaf_local::options::LocationOption;
 
 use crate::files::file_name;
-use crate::output::Output;
-use crate::shared::{Crew, CrewOption, needs_written_hold};
+use crate::shared::{Crew, SharedOptions, needs_written_hold};
 use crate::show::{self, Size};
 
 /// How often ranks start again, if saves or repairs have made them verify different things.
@@ -29,18 +27,14 @@ pub struct Verify {
     #[arg(value_parser = file_name)]
     file: FileName,
     #[command(flatten)]
-    location: LocationOption,
-    #[command(flatten)]
-    crew: CrewOption,
-    #[command(flatten)]
-    output: Output,
+    shared: SharedOptions,
 }
 
 impl Verify {
     pub fn run(mut self) -> Result<()> {
-        let client = self.location.connect()?;
+        let client = self.shared.location.connect()?;
         self.file = client.stored_name(&self.file)?;
-        self.crew.run(client.site.location(), Some(Path::new(".")), |crew| {
+        self.shared.crew.run(client.site.location(), Some(Path::new(".")), |crew| {
             for _ in 0..TRIES {
                 if let Some(verdicts) = self.verify(crew, &client)? {
                     return self.judge(crew, &verdicts);
@@ -79,7 +73,7 @@ impl Verify {
         let intact = verdicts.iter().all(VerifyReport::is_intact) && flat_file.is_none();
         let table = show::table(["CHECKPOINT", "STORED", "FINDING"], verdicts.iter().map(row));
         let findings = json!({ "file": self.file, "intact": intact, "checkpoints": verdicts });
-        crew.print(&self.output, &findings, table)?;
+        crew.print(&self.shared.output, &findings, table)?;
         if let Some(flaw) = flat_file {
             bail!("the checkpoints of {} are whole, but {}", self.file, flaw.message);
         }

@@ -9,12 +9,11 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use serde::Serialize;
 use sheaf_core::{Checkpoint, FileName};
-use sheaf_local::options::{LocationOption, connect_to};
+use sheaf_local::options::connect_to;
 
 use self::cells::DifferingArray;
 use self::lists::{Mismatch, Pairing};
-use crate::output::Output;
-use crate::shared::{CrewOption, Named, Reported, Source};
+use crate::shared::{Named, Reported, SharedOptions};
 use crate::show;
 
 /// Compare two checkpoints, bit for bit
@@ -42,11 +41,7 @@ pub struct Args {
     #[arg(long)]
     ignore_attributes: bool,
     #[command(flatten)]
-    location: LocationOption,
-    #[command(flatten)]
-    crew: CrewOption,
-    #[command(flatten)]
-    output: Output,
+    shared: SharedOptions,
 }
 
 #[derive(Serialize)]
@@ -90,20 +85,17 @@ impl Args {
     }
 
     fn are_equal(&self) -> Result<bool> {
-        let client = self.location.connect()?;
+        let client = self.shared.location.connect()?;
         let other = self.other.as_deref().map(connect_to).transpose()?;
         let named = [(&client, &self.first), (other.as_ref().unwrap_or(&client), &self.second)];
-        self.crew.run(client.site.location(), Some(Path::new(".")), |crew| {
-            Source::with(crew, named, |crew, sources| {
-                let sources = sources.each_ref();
-                let Pairing { pairs, mismatches } = Pairing::of(sources, !self.ignore_attributes);
-                let arrays = cells::compare(crew, sources, &pairs)?;
-                let compared =
-                    sources.map(|it| Side { file: &it.file, checkpoint: it.kept.number });
-                let equal = arrays.is_empty() && mismatches.is_empty();
-                let comparison = Comparison { equal, compared, arrays, mismatches };
-                crew.print(&self.output, &comparison, &comparison).map(|()| equal)
-            })
+        self.shared.read(named, Some(Path::new(".")), |crew, sources| {
+            let sources = sources.each_ref();
+            let Pairing { pairs, mismatches } = Pairing::of(sources, !self.ignore_attributes);
+            let arrays = cells::compare(crew, sources, &pairs)?;
+            let compared = sources.map(|it| Side { file: &it.file, checkpoint: it.kept.number });
+            let equal = arrays.is_empty() && mismatches.is_empty();
+            let comparison = Comparison { equal, compared, arrays, mismatches };
+            crew.print(&self.shared.output, &comparison, &comparison).map(|()| equal)
         })
     }
 }

@@ -9,11 +9,13 @@
 
 mod crew;
 mod feed;
+mod options;
 mod progress;
 mod scan;
 mod source;
 
 pub use crew::{Crew, CrewOption, Reported};
 pub use feed::{Feed, PieceList};
+pub use options::SharedOptions;
 pub use scan::{BLOCK, Part, Region, scan};
 pub use source::{Named, Source, needs_written_hold};
