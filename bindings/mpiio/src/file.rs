@@ -12,7 +12,7 @@ use sheaf_file::{
 };
 
 use crate::error::{Class, Error, Result};
-use crate::hub::HubPeers;
+use crate::hub::{HubPeers, connect_holders};
 use crate::view::ViewAccess;
 
 /// How a file is opened.
@@ -74,7 +74,7 @@ impl File {
         let by_path = crate::routes::is_stored_by_name(&name);
         let may_restart = mode.reads && !(is_hdf5 || truncate || exclusive);
         let flags = OpenFlags { create, exclusive, truncate, by_path, is_hdf5, may_restart };
-        let options = OpenOptions { writes, flags, job, is_whole_job, is_update };
+        let options = OpenOptions { writes, flags, job, is_whole_job, is_update, connect_holders };
         let opened = OpenFile::open(comm, name.clone(), options, common);
         // After any other error the store may not answer, and a second wait would only delay that error.
         let has_answered = opened.as_ref().err().is_none_or(|it| it.status == Status::NotCommitted);

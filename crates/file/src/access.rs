@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use sheaf::RankMemory;
 use sheaf::drafts::{ByteRange, MemorySpan};
+use sheaf_core::comm::Comm;
 use sheaf_core::provisional::Written;
 
 /// The runs of one access. Those of a write do not overlap each other.
@@ -77,6 +78,15 @@ pub trait Access: AccessRuns {
     fn range(&self) -> Range<u64> {
         let last = self.length().checked_sub(1);
         last.map_or(0..0, |last| self.offset_at(0)..self.offset_at(last) + 1)
+    }
+
+    /// Collective. From the first byte of any rank's access to the last. They must ascend.
+    fn hull_of_all(&self, comm: Comm) -> ByteRange {
+        let own = self.range();
+        // The complement of the largest complement is the least offset.
+        let ends = if own.is_empty() { [0, 0] } else { [!own.start, own.end] };
+        let [not_start, end] = comm.max_each(ends);
+        ByteRange::new((!not_start).min(end), end)
     }
 
     /// Adds its bytes of the file to those that have been `written`.

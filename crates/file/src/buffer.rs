@@ -1,14 +1,24 @@
 //! A rank's small writes to one file, within the [`budget`] that all its files share.
 
 use sheaf::RankMemory;
-use sheaf::drafts::{ByteRange, RunId};
+use sheaf::drafts::{Appender, ByteRange, RunId};
 
 use crate::Result;
 use crate::access::AccessRuns;
 use crate::budget::{self, BUDGET};
 use crate::memory::SourceBytes;
 use crate::pending::Pending;
-use crate::stored::StoredBytes;
+
+/// Segments to which a buffer's writes go.
+pub trait Append {
+    fn append(&mut self, runs: &dyn AccessRuns, memory: &dyn RankMemory) -> Result<()>;
+}
+
+impl Append for Appender {
+    fn append(&mut self, runs: &dyn AccessRuns, memory: &dyn RankMemory) -> Result<()> {
+        self.write(runs.spans(), runs.length(), memory)
+    }
+}
 
 pub struct WriteBuffer {
     id: RunId,
@@ -46,38 +56,38 @@ impl WriteBuffer {
     }
 
     /// Appends what is pending to the rank's segments, and gives up its memory.
-    pub fn flush(&mut self, stored: &mut StoredBytes) -> Result<()> {
+    pub fn flush(&mut self, segments: &mut impl Append) -> Result<()> {
         let pending = self.take();
-        stored.append(&pending, &SourceBytes(pending.bytes()))
+        segments.append(&pending, &SourceBytes(pending.bytes()))
     }
 
     /// Keeps a write or, if there is no room for it, appends it to the rank's segments.
     pub fn write(
         &mut self,
-        stored: &mut StoredBytes,
+        segments: &mut impl Append,
         runs: &dyn AccessRuns,
         memory: &dyn RankMemory,
     ) -> Result<()> {
         let length = runs.length();
         if length <= self.capacity && !self.has_room(length) {
-            self.make_room(stored)?;
+            self.make_room(segments)?;
         }
         if !self.has_room(length) {
-            self.flush(stored)?;
-            return stored.append(runs, memory);
+            self.flush(segments)?;
+            return segments.append(runs, memory);
         }
         self.pending.make_room_for(length)?;
         for (piece, address) in runs.spans() {
             if !self.pending.has_room(piece.length, self.capacity) {
-                self.make_room(stored)?;
+                self.make_room(segments)?;
             }
             memory.read(address, self.pending.add(piece));
         }
         Ok(())
     }
 
-    fn make_room(&mut self, stored: &mut StoredBytes) -> Result<()> {
-        let appended = stored.append(&self.pending, &SourceBytes(self.pending.bytes()));
+    fn make_room(&mut self, segments: &mut impl Append) -> Result<()> {
+        let appended = segments.append(&self.pending, &SourceBytes(self.pending.bytes()));
         self.pending.clear();
         appended
     }

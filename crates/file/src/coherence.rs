@@ -17,7 +17,8 @@ use crate::Result;
 use crate::access::Access;
 use crate::draft::OpenDraft;
 use crate::early_reader::confirm_enrolment;
-use crate::holdings::{Holdings, Need, Peers, Recall, Recalled, parse};
+use crate::holdings::{Holdings, Need, Peers, Recall, Recalled};
+use crate::messages::parse;
 use crate::state::{FileState, SharedState};
 
 /// The longest read for which holders send their buffered bytes. For a longer one they store them.

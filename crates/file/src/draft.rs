@@ -2,7 +2,8 @@
 //!
 //! [`sheaf_core::open_file`] has the layers that a rank sees. The top one is its [`WriteBuffer`],
 //! and the others are in [`StoredBytes`]. Publishing moves bytes to the overlay if they are few,
-//! and otherwise to the draft. A collective write is published before it returns.
+//! and otherwise to the draft. A collective write is published before it returns, which for most means
+//! only that it is [held](crate::held).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use sheaf_core::provisional::Edits;
 use crate::access::{Access, AccessRuns};
 use crate::buffer::WriteBuffer;
 use crate::exchange::{self, Exchange, ExchangeFile};
+use crate::held::ConnectHolders;
 use crate::last_read::{self, Source};
 use crate::memory::{DestinationBytes, SourceBytes};
 use crate::pending::{self, Pending, TakenWrites};
@@ -28,7 +30,8 @@ use crate::stored::{PublishGoal, StoredBytes};
 use crate::{Result, deleting, endings, looks, overlay};
 use sheaf_core::comm::Comm;
 
-/// A collective call in which some rank moves this much is a save or a load, by the aggregators.
+/// A collective call in which some rank moves this much is a save or a load, by the aggregators,
+/// unless the ranks do better by themselves.
 const BULK: u64 = 16 << 20;
 /// Any call with more runs than this also goes through the aggregators, unless the runs have
 /// [`SHORT_RUN`] bytes or more on average.
@@ -37,6 +40,8 @@ const SHORT_RUN: u64 = 256;
 /// A collective read also goes through the aggregators if the gaps between some rank's runs add up
 /// to this much, since reading directly might fetch the gaps too.
 const WASTED_BYTES: u64 = 4 << 20;
+/// In a folder, ranks make even those reads by themselves if they fetch no more than this for each byte.
+const MOST_FETCHED_FOR_EACH_BYTE: u64 = 3;
 
 /// How a file is opened.
 #[derive(Debug, Clone, Copy)]
@@ -51,6 +56,8 @@ pub struct OpenOptions {
     pub is_whole_job: bool,
     /// Whether each close stands by itself, so that none is provisional.
     pub is_update: bool,
+    /// How the ranks reach each other once they hold collective writes.
+    pub connect_holders: ConnectHolders,
 }
 
 pub struct OpenDraft {
@@ -198,7 +205,8 @@ impl OpenDraft {
         runs: &dyn Access,
         memory: Arc<dyn RankMemory>,
     ) -> Result<()> {
-        let is_large = runs.length() >= BULK || is_fine_grained(runs);
+        let is_fine_grained = is_fine_grained(runs);
+        let is_large = runs.length() >= BULK || is_fine_grained;
         // One sum tells both whether any rank's part is large and whether all parts fit the
         // overlay. A large part counts as `BULK << 20`, which small parts cannot add up to.
         let total = comm.sum(if is_large { BULK << 20 } else { overlay::cost_of(runs) });
@@ -210,14 +218,58 @@ impl OpenDraft {
             comm.agree(Exchange::run(comm, self, runs, &*memory, true))?;
             return self.publish_all(comm, PublishGoal::Visible);
         }
-        if total >= BULK << 20 || !(fits_overlay || Self::may_interleave(comm)) {
+        let needs_save = match total >= BULK << 20 {
+            true => comm.any(is_fine_grained || !self.may_hold_bulk(comm)),
+            false => !(fits_overlay || Self::may_interleave(comm)),
+        };
+        if !needs_save {
+            self.publish_all(comm, PublishGoal::Visible)?;
+            if self.try_to_hold(comm, total, runs, &*memory)? {
+                return Ok(());
+            }
+        }
+        if needs_save || total >= BULK << 20 {
             self.publish_all(comm, PublishGoal::Stored)?;
             return self.stored.save(comm, runs, memory);
         }
-        self.publish_all(comm, PublishGoal::Visible)?;
         comm.agree(self.write_alone(runs, memory))?;
         // Left with its rank, this write could be published after a later one, and undo that.
         self.publish_all(comm, PublishGoal::Visible)
+    }
+
+    /// Whether ranks store large parts better than the aggregators, which have only their leader's core. On
+    /// servers a rank's stripes are too short. And a layer for each rank must fit over those of the last save.
+    fn may_hold_bulk(&self, comm: Comm) -> bool {
+        let session = self.stored.session;
+        let is_shallow = comm.size as usize <= MAX_DEPTH / 2;
+        session.folder().is_some() && is_shallow && !session.always_compresses()
+    }
+
+    /// Collective, for ranks that have just published. Holds a write that would `cost` so much in the overlay,
+    /// unless it had better be copied there, or cannot be held. Says whether it has.
+    fn try_to_hold(
+        &mut self,
+        comm: Comm,
+        cost: u64,
+        runs: &dyn Access,
+        memory: &dyn RankMemory,
+    ) -> Result<bool> {
+        // Until then, a program that reads back its small writes needs no revision for that.
+        let is_much = cost > 0 && self.stored.overlay().footprint() + cost > overlay::MOST_AT_ONCE;
+        if !(is_much && Self::may_interleave(comm)) {
+            return Ok(false);
+        }
+        let hull = runs.hull_of_all(comm);
+        let is_blocked = comm.any(self.stored.is_overlay_in_the_way(hull, runs));
+        if (is_blocked && cost <= overlay::MOST_AT_ONCE)
+            || !self.stored.can_hold(comm, self.options.connect_holders)
+        {
+            return Ok(false);
+        }
+        if is_blocked {
+            self.stored.store_overlay(comm)?;
+        }
+        comm.agree(self.stored.hold(hull, self.buffer.capacity, runs, memory)).map(|()| true)
     }
 
     /// Publishes what all the ranks of the open have written.
@@ -282,8 +334,15 @@ impl OpenDraft {
             true => runs.length() >= BULK || is_scattered(),
             false => runs.length() > read_ahead::BLOCK || is_scattered(),
         };
-        let is_direct = self.stored.can_read_directly()?;
-        Ok(!is_direct || is_fine_grained(runs) || (comm.size > 1 && is_shared_work()))
+        if !self.stored.can_read_directly()? || is_fine_grained(runs) {
+            return Ok(true);
+        }
+        if comm.size == 1 || !is_shared_work() {
+            return Ok(false);
+        }
+        // In a folder, the aggregators have only their leader's core.
+        let may_go_alone = Self::may_interleave(comm) && self.stored.session.folder().is_some();
+        Ok(!(may_go_alone && self.stored.can_read_thriftily(runs, MOST_FETCHED_FOR_EACH_BYTE)?))
     }
 
     fn read_stored(
@@ -409,7 +468,8 @@ impl OpenDraft {
         if self.has_ended {
             return Ok(());
         }
-        if self.options.writes && comm.any(runs.is_converted() && self.may_read_layers(comm)) {
+        let is_mixed = runs.is_converted() && self.may_read_layers(comm);
+        if self.options.writes && comm.any(is_mixed || self.stored.is_held(runs)) {
             return self.publish_to(comm, PublishGoal::Stored);
         }
         if comm.size > 1 {
@@ -723,6 +783,7 @@ impl OpenDraft {
     fn take_owned(&mut self) -> Option<Draft> {
         self.has_ended = true;
         self.vouching = None;
+        self.stored.drop_held();
         self.stored.session.release_memory();
         self.owned.take()
     }

@@ -22,7 +22,8 @@ use sheaf_core::timeouts;
 
 use crate::Result;
 use crate::draft::OpenDraft;
-use crate::holdings::{Need, Peers, Recall, Recalled, parse};
+use crate::holdings::{Need, Peers, Recall, Recalled};
+use crate::messages::parse;
 use crate::session::session;
 use crate::watching::{keep_looking, show_on_others, start_watching};
 

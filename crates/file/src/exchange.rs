@@ -36,15 +36,8 @@ pub fn is_suitable(comm: Comm, access: &dyn Access) -> bool {
     if comm.any(is_unfit) {
         return false;
     }
-    let hull = hull_of_all(comm, access);
+    let hull = access.hull_of_all(comm);
     comm.sum(access.length()) >= hull.end - hull.start
-}
-
-/// Collective. From the first byte of any rank's access to the last. None of them is empty.
-fn hull_of_all(comm: Comm, access: &dyn Access) -> Range<u64> {
-    let own = access.range();
-    let [not_start, end] = comm.max_each([!own.start, own.end]);
-    !not_start..end
 }
 
 /// A part of this rank's access, on its way to or from the window of another `rank`.
@@ -191,7 +184,7 @@ impl<'a, T: ExchangeFile> Exchange<'a, T> {
 
 /// The positions of `access` that are in each rank's domain.
 fn domains(comm: Comm, access: &dyn Access) -> Vec<Range<u64>> {
-    let hull = hull_of_all(comm, access);
+    let hull = access.hull_of_all(comm);
     let start = hull.start / WINDOW * WINDOW;
     let each = (hull.end - start).div_ceil(comm.size.into()).next_multiple_of(WINDOW);
     let mut done = 0;

@@ -6,14 +6,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sheaf::Status;
-use sheaf::drafts::{ByteRange, decode, encode};
+use sheaf::drafts::{ByteRange, encode};
 use sheaf_core::comm::Comm;
 use sheaf_core::open_file::{ClaimRequest, EvenRuns, Release, Ruling, WritePattern};
 
 use crate::draft::OpenDraft;
+use crate::messages::parse;
 use crate::{Result, budget};
 
 /// The most claims of all ranks together. Rank zero keeps them, in about 16 MB.
@@ -127,13 +126,6 @@ pub struct Recalled {
     pub revision: u64,
     pub size: u64,
     pub release: Release,
-}
-
-pub fn parse<T: DeserializeOwned>(message: &[u8]) -> Result<T> {
-    decode(message).map_err(|_| {
-        Status::Invalid
-            .because("ranks cannot read each other's messages. All need the same build of Sheaf")
-    })
 }
 
 impl Holdings {

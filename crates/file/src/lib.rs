@@ -11,6 +11,7 @@
 //! | --- | --- |
 //! | `buffer`, within the `budget` of all files | small writes |
 //! | `stored` | what a rank stores or fetches by itself |
+//! | `held` | collective writes, which stay with their ranks until somebody needs them |
 //! | `exchange` | collective calls whose tiny pieces leave no gap |
 //! | `team` | bulk data, which the aggregators save or load |
 //!
@@ -28,12 +29,14 @@ mod early_reader;
 mod endings;
 mod exchange;
 mod file;
+mod held;
 mod holdings;
 mod incomplete;
 mod last_read;
 mod looks;
 mod mapped;
 mod memory;
+mod messages;
 mod news;
 mod other_opens;
 mod overlay;
@@ -56,6 +59,7 @@ pub use self::deleting::{delete, note_under_name};
 pub use self::draft::OpenOptions;
 pub use self::endings::{awaits_good_end, end_well};
 pub use self::file::OpenFile;
+pub use self::held::{ConnectHolders, HeldPart, Holders};
 pub use self::holdings::Peers;
 pub use self::incomplete::{Incomplete, find_incomplete};
 pub use self::news::Counter;

@@ -1,18 +1,20 @@
 //! What a rank sees of a file apart from its write buffer: its own unpublished segments, the
-//! [overlay](crate::overlay), and a revision of the draft.
+//! [overlay](crate::overlay) with its [held writes](crate::held), and a revision of the draft.
 
 use std::sync::Arc;
 
 use sheaf::drafts::{
     Appender, DirectReader, DraftAccess, DraftChange, DraftTicket, FileName, Revision,
 };
-use sheaf::drafts::{ByteRange, RunId, Segment, Session, Vouching, decode, encode};
+use sheaf::drafts::{ByteRange, MemorySpan, RunId, Segment, Session, Vouching, decode, encode};
 use sheaf::{Rank, RankMemory, SheafError, Status};
 use sheaf_core::draft::{DraftRecord, Stage, Writers};
 use sheaf_core::retry::may_pass;
 
 use crate::Result;
 use crate::access::AccessRuns;
+use crate::buffer::Append;
+use crate::held::{ConnectHolders, HeldWrites};
 use crate::memory::SourceBytes;
 use crate::overlay::CountedOverlay;
 use crate::pending::Pending;
@@ -35,7 +37,7 @@ pub enum PublishGoal {
 }
 
 /// What the ranks that publish together have to publish. A flag is set if it is true of any rank.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct PublishStatus {
     pub has_buffered: bool,
     pub has_segments: bool,
@@ -58,6 +60,7 @@ pub struct StoredBytes {
     /// revision's manifest or indexes are too large for a rank to read it by itself.
     reader: Option<Option<KeptReader>>,
     overlay: CountedOverlay,
+    held: HeldWrites,
     appender: Appender,
     /// One for each communicator that has saved or loaded.
     teams: Vec<Team>,
@@ -83,6 +86,7 @@ impl StoredBytes {
             is_stale: false,
             reader: None,
             overlay: CountedOverlay::default(),
+            held: HeldWrites::default(),
             teams: Vec::new(),
         }
     }
@@ -115,6 +119,9 @@ impl StoredBytes {
     fn adopt(&mut self, revision: Revision) {
         self.reader.take_if(|_| revision.checkpoint != self.revision.checkpoint);
         self.overlay.update(|overlay| overlay.note_stored(revision.overlay));
+        if !self.has_unstored_overlay() {
+            self.held.clear();
+        }
         self.revision = revision;
         self.is_stale = false;
     }
@@ -195,12 +202,71 @@ impl StoredBytes {
             self.overlay.update(|overlay| overlay.grow(size));
             return Ok(());
         }
+        if comm.size > 1 && !self.held.is_empty() {
+            self.store_overlay(comm)?;
+        }
         self.adopt_from(comm, |it| {
-            let mut change = it.change(false)?;
+            let mut change = it.change_alone(false)?;
             change.least_size = size;
             change.size = (!only_grows).then_some(size);
             it.apply(change)
         })
+    }
+}
+
+impl Append for StoredBytes {
+    fn append(&mut self, runs: &dyn AccessRuns, memory: &dyn RankMemory) -> Result<()> {
+        self.appender.append(runs, memory)?;
+        if self.appender.count() > MAX_SEGMENTS { self.add_alone(false) } else { Ok(()) }
+    }
+}
+
+/// Holding collective writes. All the ranks of the open must have just published.
+impl StoredBytes {
+    /// Collective. Whether the ranks can hold writes.
+    pub fn can_hold(&mut self, comm: Comm, connect: ConnectHolders) -> bool {
+        self.held.connect(comm, connect)
+    }
+
+    /// Whether some rank may hold bytes of `runs`.
+    pub fn is_held(&self, runs: &dyn AccessRuns) -> bool {
+        !self.held.is_empty() && self.held.meet(runs.hull())
+    }
+
+    /// Whether the overlay must be stored before this rank's `runs`, of a call with this `hull`, can be held.
+    pub fn is_overlay_in_the_way(&self, hull: ByteRange, runs: &dyn AccessRuns) -> bool {
+        let small = self.overlay.writes();
+        let meets = |(piece, _): MemorySpan| small.meet(ByteRange::at(piece.offset, piece.length));
+        self.held.meet(hull)
+            || self.held.count() > MAX_SEGMENTS
+            || (small.meet(hull) && runs.spans().any(meets))
+    }
+
+    /// Collective. Adds the overlay to the draft, with all that is held.
+    pub fn store_overlay(&mut self, comm: Comm) -> Result<()> {
+        self.add_all(comm, PublishStatus::default(), PublishGoal::Stored)
+    }
+
+    /// Holds this rank's `runs` of a call with this `hull`, in a buffer of that `capacity` and then in segments.
+    pub fn hold(
+        &mut self,
+        hull: ByteRange,
+        capacity: u64,
+        runs: &dyn AccessRuns,
+        memory: &dyn RankMemory,
+    ) -> Result<()> {
+        self.overlay.update(|overlay| overlay.grow(hull.end));
+        if self.held.is_empty() {
+            let generation = self.overlay.unstored_generation().expect("it has just grown");
+            let appender = Appender::new(self.session, self.access.clone());
+            self.held.begin(self.id, generation, capacity, appender);
+        }
+        self.held.add(hull, runs, memory)
+    }
+
+    /// For an open that has ended.
+    pub fn drop_held(&mut self) {
+        self.held = HeldWrites::default();
     }
 }
 
@@ -216,11 +282,6 @@ impl StoredBytes {
         self.appender.hull().is_some_and(|own| own.intersect(range).is_some())
     }
 
-    pub fn append(&mut self, runs: &dyn AccessRuns, memory: &dyn RankMemory) -> Result<()> {
-        self.appender.write(runs.spans(), runs.length(), memory)?;
-        if self.appender.count() > MAX_SEGMENTS { self.add_alone(false) } else { Ok(()) }
-    }
-
     /// Makes a revision with the same bytes, since one that was only followed counts as committed.
     pub fn make_uncommitted(&mut self) -> Result<()> {
         let change = DraftChange { size: Some(self.size()?), ..DraftChange::default() };
@@ -230,7 +291,7 @@ impl StoredBytes {
     /// Adds the overlay and this rank's segments to the draft.
     pub fn add_alone(&mut self, syncs: bool) -> Result<()> {
         self.appender.end_segment();
-        let mut change = self.change(syncs)?;
+        let mut change = self.change_alone(syncs)?;
         change.segments = self.appender.finish()?;
         if syncs || !change.is_done_on(&self.revision) {
             self.adopt_from(Comm::ALONE, |it| it.apply(change))?;
@@ -290,20 +351,40 @@ impl StoredBytes {
             return Ok(());
         }
         self.appender.end_segment();
+        self.held.end_segment();
         let change = (comm.rank == 0).then(|| self.change(goal == PublishGoal::Synced));
-        let own = self.appender.finish();
+        let appended = self.appender.finish();
+        let own = self.held.own_segments().and_then(|held| Ok((held, appended?)));
         let (change, own) = comm.agree(change.transpose().and_then(|change| Ok((change, own?))))?;
         let messages = comm.gather_bytes(&encode(&own), false);
         self.adopt_from(comm, |it| {
-            let decoded = |message: &Vec<u8>| -> Vec<Arc<Segment>> {
+            let decoded = |message: &Vec<u8>| -> (Vec<Arc<Segment>>, Vec<Arc<Segment>>) {
                 decode(message).expect("a rank encoded it")
             };
-            let segments = messages.iter().flat_map(decoded).collect();
-            it.apply(DraftChange { segments, ..change.unwrap_or_default() })
+            let (held, own): (Vec<_>, Vec<_>) = messages.iter().map(decoded).unzip();
+            let change = with_held(change.unwrap_or_default(), held.concat());
+            it.apply(DraftChange { segments: own.concat(), ..change })
         })
     }
 
-    /// Stores the overlay, unless the draft is known to have it, and gives the change that adds it.
+    /// As [`Self::change`], with the held writes, which the other ranks are asked for.
+    fn change_alone(&mut self, syncs: bool) -> Result<DraftChange> {
+        if !self.held.is_empty() {
+            // Another rank may have done this already.
+            self.adopt_from(Comm::ALONE, Self::newest)?;
+        }
+        let held = self.held.recall()?;
+        if held.is_none() {
+            self.adopt_from(Comm::ALONE, Self::newest)?;
+            if !self.held.is_empty() {
+                return Err(Status::PeerLost.because("another rank no longer has its writes"));
+            }
+        }
+        Ok(with_held(self.change(syncs)?, held.unwrap_or_default()))
+    }
+
+    /// Stores the overlay's small writes, unless the draft is known to have them, and gives the change that
+    /// adds them. The caller must put the held writes [under them](with_held).
     fn change(&mut self, syncs: bool) -> Result<DraftChange> {
         self.session.wait(self.access.update());
         let mut change = DraftChange { syncs, ..DraftChange::default() };
@@ -369,10 +450,25 @@ impl StoredBytes {
     }
 }
 
+/// The same `change`, with the `held` writes as the lower half of its overlay.
+fn with_held(mut change: DraftChange, held: Vec<Arc<Segment>>) -> DraftChange {
+    if let Some((.., segments)) = &mut change.overlay {
+        segments.splice(..0, held);
+    }
+    change
+}
+
 /// Reading from the revision. The caller puts the overlay on top.
 impl StoredBytes {
     pub fn can_read_directly(&mut self) -> Result<bool> {
         self.with_reader(|reader| Ok(reader.is_some()))
+    }
+
+    /// Whether this rank can read `runs` by itself, and fetch at most so many `times` their bytes.
+    pub fn can_read_thriftily(&mut self, runs: &dyn AccessRuns, times: u64) -> Result<bool> {
+        self.with_reader(|reader| {
+            reader.map_or(Ok(false), |it| Ok(it.fetched_for_each_byte(runs.spans())? <= times))
+        })
     }
 
     pub fn read_directly(&mut self, runs: &dyn AccessRuns, memory: &dyn RankMemory) -> Result<u64> {

@@ -9,7 +9,8 @@ use sheaf_net::ensure_room;
 use sheaf_net::os::{block_signals, stack_size, thread_builder};
 
 use crate::Result;
-use crate::holdings::{Need, Peers, Recall, Recalled, parse};
+use crate::holdings::{Need, Peers, Recall, Recalled};
+use crate::messages::parse;
 
 /// One look for company. It says whether there must be another.
 type Look = Box<dyn Fn() -> bool + Send>;

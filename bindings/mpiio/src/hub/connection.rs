@@ -101,6 +101,8 @@ pub enum HubRequest {
     Count {
         by: u64,
     },
+    /// Carries a message of [`sheaf_file::Holders`].
+    Held,
 }
 
 impl HubRequest {
@@ -118,6 +120,7 @@ impl HubRequest {
             Self::Claim => [9, 0, 0],
             Self::Recall => [10, 0, 0],
             Self::Count { by } => [11, by, 0],
+            Self::Held => [12, 0, 0],
         }
     }
 
@@ -135,6 +138,7 @@ impl HubRequest {
             [9, ..] => Self::Claim,
             [10, ..] => Self::Recall,
             [11, by, _] => Self::Count { by },
+            [12, ..] => Self::Held,
             _ => return None,
         })
     }
@@ -176,7 +180,8 @@ impl HubConnection {
         reply.map_err(|error| {
             let rank = self.rank;
             let address = SocketAddr::from(self.invitation.endpoint);
-            let other = if let HubRequest::Recall = request { "another rank" } else { "rank 0" };
+            let is_to_any = matches!(request, HubRequest::Recall | HubRequest::Held);
+            let other = if is_to_any { "another rank" } else { "rank 0" };
             Class::IO.because(format!(
                 "rank {rank} cannot reach {other} of its file at {address}: {error}. \
                  SHEAF_INTERFACE chooses the network, and that rank may need a higher `ulimit -n`"

@@ -5,6 +5,7 @@
 //! The hub stores nothing that outlasts the open. Bulk data does not pass through it.
 
 mod connection;
+mod holders;
 mod peers;
 mod service;
 mod state;
@@ -21,6 +22,7 @@ use sheaf_net::os::{descriptor_limit, ip_for_job, variables};
 
 pub use self::connection::{Endpoint, HubConnection, HubRequest};
 use self::connection::{HubSecret, Invitation};
+pub use self::holders::connect_holders;
 pub use self::peers::HubPeers;
 use self::state::HubState;
 pub use self::state::number;

@@ -1,5 +1,6 @@
 //! The hub's thread, which answers the ranks of all the files of which this process is rank zero.
 //! On every rank of an HDF5 file it also takes recalls, which a second thread answers.
+//! Ranks that hold collective writes are asked for them in the same way.
 //!
 //! Anybody on the node can connect. Connections that have yet to show a secret are limited in
 //! number, since they would otherwise take the descriptors that a close needs.
@@ -245,6 +246,14 @@ impl ConnectedRank {
             HubRequest::Recall => {
                 let state = group.lock().recalled.upgrade()?;
                 let answer = spawn_blocking(move || sheaf_file::answer_recall(&state, &value));
+                return answer.await.ok().map(HubReply::from);
+            }
+            HubRequest::Held => {
+                let held = group.lock().held.upgrade()?;
+                let (sender, answer) = tokio::sync::oneshot::channel();
+                // The thread for recalls may be waiting for the file's lock, whose holder waits for this.
+                let work = move || sender.send(held.answer(&value)).ok();
+                thread_builder().name("sheaf-held".into()).spawn(work).ok()?;
                 return answer.await.ok().map(HubReply::from);
             }
             HubRequest::Idle => {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use sheaf_core::open_file::Claims;
-use sheaf_file::FileState;
+use sheaf_file::{FileState, HeldPart};
 use tokio::sync::oneshot::{Receiver, Sender, channel};
 
 use super::connection::HubRequest;
@@ -72,6 +72,8 @@ pub struct HubState {
     count: u64,
     /// The open whose unpublished writes other ranks recall through this hub.
     pub recalled: Weak<Mutex<FileState>>,
+    /// The collective writes that other ranks ask for through this hub.
+    pub held: Weak<HeldPart>,
 }
 
 impl HubState {
@@ -81,6 +83,10 @@ impl HubState {
 
     pub fn for_recalls(recalled: Weak<Mutex<FileState>>) -> Self {
         Self { recalled, ..Self::default() }
+    }
+
+    pub fn for_held_part(held: Weak<HeldPart>) -> Self {
+        Self { held, ..Self::default() }
     }
 
     pub fn answer_claims(&mut self, message: &[u8]) -> Option<Vec<u8>> {

@@ -354,7 +354,7 @@ impl DraftAccess {
         };
         let (overlay, least_size, small) =
             change.overlay.clone().unwrap_or((old.overlay, 0, Vec::new()));
-        let (new, count) = layers_of(&[&small[..], &change.segments].concat());
+        let (new, count) = layers_of(&[&small[..], &change.segments].concat(), small.len());
         let ends = new.bands().map(|band| band.hull().end);
         let sizes = ends.chain([least_size, change.least_size]);
         let size = change.size.unwrap_or(sizes.fold(old.checkpoint.size, u64::max));

@@ -12,10 +12,11 @@ pub const MAX_DEPTH: usize = 64;
 /// The most layers that are added before the image is next considered for compaction.
 const MAX_NEW_LAYERS: usize = 32;
 
-/// The layers of the first of `segments`, each over those before it, and how many that is.
-pub fn layers_of(segments: &[Arc<Segment>]) -> (Manifest, usize) {
+/// The layers of the first of `segments`, each over those before it, and how many that is. It is
+/// no fewer than `least`.
+pub fn layers_of(segments: &[Arc<Segment>], least: usize) -> (Manifest, usize) {
     let (mut new, mut count) = (Manifest::default(), 0);
-    while count < segments.len() && new.layers.len() < MAX_NEW_LAYERS {
+    while count < segments.len() && (count < least || new.layers.len() < MAX_NEW_LAYERS) {
         new.put_on_top(Band::whole(segments[count].clone()));
         count += 1;
     }
@@ -122,7 +123,7 @@ mod tests {
             let segments: Vec<_> = (0..).zip(ranges).map(|(n, hull)| segment(n, hull)).collect();
             let (mut image, mut rest) = (Manifest::default(), &segments[..]);
             while !rest.is_empty() {
-                let (new, count) = layers_of(&rest[..rest.len().min(60)]);
+                let (new, count) = layers_of(&rest[..rest.len().min(60)], 0);
                 image = image.under(new, &[rest[0].hull]);
                 rest = &rest[count..];
             }
@@ -136,9 +137,15 @@ mod tests {
     }
 
     #[test]
+    fn segments_that_must_go_together_do_however_many_layers_they_make() {
+        let piled: Vec<_> = (0..50).map(|n| segment(n, ByteRange::at(0, 1))).collect();
+        assert_eq!([0, 40].map(|least| layers_of(&piled, least).1), [MAX_NEW_LAYERS, 40]);
+    }
+
+    #[test]
     fn segments_that_do_not_meet_share_a_layer() {
         let apart: Vec<_> = (0..99).map(|n| segment(n, ByteRange::at(u64::from(n), 1))).collect();
-        let (image, count) = layers_of(&apart);
+        let (image, count) = layers_of(&apart, 0);
         assert_eq!((image.layers.len(), image.depth(), count), (1, 1, 99));
     }
 }

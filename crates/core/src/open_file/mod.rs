@@ -6,15 +6,15 @@
 //! | --- | --- | --- |
 //! | its [`PendingWrites`] | its latest small writes | nobody |
 //! | its own segments | what it has stored, behind the caller | nobody |
-//! | the [`Overlay`] | small writes that have been copied to every rank | the ranks of the open |
+//! | the [`Overlay`] | small writes that have been copied to every rank, over collective ones that their ranks hold | the ranks of the open |
 //! | the [draft](crate::draft) | a revision in the store | the whole job |
 //!
 //! *Publishing* moves bytes down until others see them. Invariants:
 //!
 //! - A rank reads what it has written itself, however much of that is published.
 //! - Once all ranks have published together, they see the same bytes.
-//! - All ranks publish before a collective write, and again before it returns. So it lies over every
-//!   write before it, and under every write after it.
+//! - All ranks publish before a collective write, and it is in the overlay or the draft when it returns. So it
+//!   lies over every write before it, and under every write after it.
 //! - In an open that has [`Claims`], a rank also reads and overwrites what others have yet to publish.
 //! - A close that succeeds has committed all that was written through its handle: see [`Handles`].
 

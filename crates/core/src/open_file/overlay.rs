@@ -1,5 +1,6 @@
 //! The *overlay*: small writes of which every rank of an open has a copy in memory. Adding writes
-//! to it publishes them with a few messages, and without storing anything.
+//! to it publishes them with a few messages, and without storing anything. Larger collective writes count as
+//! a part of it too, although only their own ranks have the bytes: `sheaf-file` keeps those.
 //!
 //! Invariants:
 //!

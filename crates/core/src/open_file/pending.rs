@@ -149,6 +149,11 @@ impl<B: ByteBuffer> PendingWrites<B> {
         })
     }
 
+    /// Whether they have any byte of `range`.
+    pub fn meet(&self, range: ByteRange) -> bool {
+        self.runs.range(..range.end).next_back().is_some_and(|(_, run)| run.end > range.start)
+    }
+
     /// Gives `visit` the offset and the bytes of each run, as far as it lies within `range`.
     pub fn visit(&self, range: ByteRange, mut visit: impl FnMut(u64, &[u8])) {
         let before_end = self.runs.range(..range.end).rev();

@@ -191,7 +191,7 @@ impl Written {
     }
 
     /// False if it is known to share no byte with `other`.
-    pub(super) fn may_overlap(&self, other: &Self) -> bool {
+    pub fn may_overlap(&self, other: &Self) -> bool {
         let meets = |own: &ByteRange| other.ranges.iter().any(|it| it.intersect(*own).is_some());
         !(self.is_listed() && other.is_listed()) || self.ranges.iter().any(meets)
     }

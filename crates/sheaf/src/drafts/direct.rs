@@ -7,10 +7,10 @@ use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use sheaf_coordinator::DraftAccess;
-use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Index, Manifest};
 use sheaf_core::records::KeptCheckpoint;
+use sheaf_core::{ByteRange, MAX_FILE_SIZE};
 use sheaf_store::Image;
 
 use super::MemorySpan;
@@ -50,11 +50,34 @@ pub struct DirectReader {
     footprint: u64,
 }
 
-/// Bytes to read at once, and the position in memory and the length of each piece of them.
-#[derive(Default)]
-struct ReadWindow {
-    ranges: JoinedRanges,
-    targets: Vec<(u64, usize)>,
+/// Ranges to read at once, in file order, each with its position in memory.
+struct ReadWindow(Vec<(ByteRange, u64)>);
+
+impl ReadWindow {
+    fn extents(&self) -> Extents {
+        let mut ranges = JoinedRanges::default();
+        self.0.iter().for_each(|(range, _)| ranges.push(*range));
+        ranges.finish()
+    }
+
+    /// Copies `chunks`, which are its bytes, to their places.
+    fn fill(&self, memory: &dyn RankMemory, chunks: &[Bytes]) {
+        let mut chunks = chunks.iter();
+        let mut chunk = &[][..];
+        for &(range, mut position) in &self.0 {
+            let mut length = range.len() as usize;
+            while length > 0 {
+                if chunk.is_empty() {
+                    chunk = chunks.next().expect("all that was wanted has been read");
+                }
+                let (now, later) = chunk.split_at(length.min(chunk.len()));
+                memory.write(position, now);
+                chunk = later;
+                position += now.len() as u64;
+                length -= now.len();
+            }
+        }
+    }
 }
 
 /// The most bytes of indexes that a read at any one offset needs.
@@ -109,15 +132,8 @@ impl DirectReader {
         spans: impl Iterator<Item = MemorySpan> + Send,
         memory: &dyn RankMemory,
     ) -> Result<u64, SheafError> {
-        let size = self.size;
         let mut moved = 0;
-        let cut = |(piece, position): MemorySpan| {
-            let range =
-                ByteRange::at(piece.offset, piece.length).intersect(ByteRange::new(0, size))?;
-            moved += range.len();
-            Some((range, position))
-        };
-        let mut ranges = spans.map_while(cut).fuse();
+        let mut ranges = self.within_file(spans).inspect(|(range, _)| moved += range.len());
         let first = ranges.next();
         let second = ranges.next();
         let only = first.filter(|_| second.is_none());
@@ -134,13 +150,40 @@ impl DirectReader {
         {
             return Ok(range.len());
         }
-        let hull = if is_degraded { DEGRADED_WINDOW } else { WINDOW };
+        let hull = if is_degraded { DEGRADED_WINDOW } else { MAX_FILE_SIZE };
         let windows =
             stream::iter(windows(first.into_iter().chain(second).chain(ranges), hull).map(Ok));
         let at_once = self.session.allowance.bytes / WINDOW as usize;
         let read = |window| self.read_window(window, memory);
         self.session.wait(windows.try_for_each_concurrent(at_once, read))?;
         Ok(moved)
+    }
+
+    fn within_file<I: Iterator<Item = MemorySpan>>(
+        &self,
+        spans: I,
+    ) -> impl Iterator<Item = (ByteRange, u64)> + use<I> {
+        let file = ByteRange::new(0, self.size);
+        let cut = move |(piece, position): MemorySpan| {
+            Some((ByteRange::at(piece.offset, piece.length).intersect(file)?, position))
+        };
+        spans.map_while(cut).fuse()
+    }
+
+    /// About how many stored bytes a read of `spans` fetches for each that it wants, to judge by its start.
+    pub fn fetched_for_each_byte(
+        &self,
+        spans: impl Iterator<Item = MemorySpan>,
+    ) -> Result<u64, SheafError> {
+        let Some(first) = windows(self.within_file(spans), MAX_FILE_SIZE).next() else {
+            return Ok(0);
+        };
+        let wanted = first.extents();
+        Ok(self.session.wait(self.bytes_to_fetch(&wanted))?.div_ceil(wanted.bytes()))
+    }
+
+    async fn bytes_to_fetch(&self, wanted: &Extents) -> Result<u64, SheafError> {
+        self.access.retrying(|| self.image.bytes_to_fetch(wanted)).await
     }
 
     /// The bytes at which the last read that failed was given up, unless they have been taken.
@@ -203,33 +246,30 @@ impl DirectReader {
         is_read
     }
 
+    /// Reads a `window` at once if its bytes are stored close together, as those of one writer are.
+    /// Otherwise it is halved until no part fetches too much.
     async fn read_window(
         &self,
         window: ReadWindow,
         memory: &dyn RankMemory,
     ) -> Result<(), SheafError> {
-        let wanted = window.ranges.finish();
-        self.session.make_way_for(wanted.bytes() as usize);
-        let chunks = self.fetch_patiently(&wanted).await?;
-        let mut chunks = chunks.iter();
-        let mut chunk = &[][..];
-        for (mut position, mut length) in window.targets {
-            while length > 0 {
-                if chunk.is_empty() {
-                    chunk = chunks.next().expect("all that was wanted has been read");
-                }
-                let (now, later) = chunk.split_at(length.min(chunk.len()));
-                memory.write(position, now);
-                chunk = later;
-                position += now.len() as u64;
-                length -= now.len();
+        let mut parts = VecDeque::from([window]);
+        while let Some(part) = parts.pop_front() {
+            let wanted = part.extents();
+            let hull = wanted.hull().len();
+            if hull > WINDOW && self.bytes_to_fetch(&wanted).await? > WINDOW {
+                parts.extend(windows(part.0.into_iter(), hull.div_ceil(2).max(WINDOW)));
+                continue;
             }
+            self.session.make_way_for(wanted.bytes() as usize);
+            part.fill(memory, &self.fetch_patiently(&wanted).await?);
         }
         Ok(())
     }
 }
 
-/// Cuts ranges, each with its position in memory, into windows that span `hull` bytes at most.
+/// Cuts ranges, each with its position in memory, into windows that span `hull` bytes at most, and have no
+/// more than a [`WINDOW`].
 fn windows(
     ranges: impl Iterator<Item = (ByteRange, u64)>,
     hull: u64,
@@ -237,19 +277,21 @@ fn windows(
     let mut ranges = ranges.peekable();
     std::iter::from_fn(move || {
         let end = ranges.peek()?.0.start + hull;
-        let mut window = ReadWindow::default();
-        while window.targets.len() < PIECES_A_WINDOW
+        let mut window = Vec::new();
+        let (mut done, mut room) = (0, WINDOW);
+        while window.len() < PIECES_A_WINDOW
+            && room > 0
             && let Some((range, position)) = ranges.peek_mut()
-            && (window.ranges.last.end..end).contains(&range.start)
+            && (done..end).contains(&range.start)
         {
-            let taken = ByteRange::new(range.start, range.end.min(end));
-            window.ranges.push(taken);
-            window.targets.push((*position, taken.len() as usize));
+            let taken = ByteRange::new(range.start, range.end.min(end).min(range.start + room));
+            window.push((taken, *position));
+            (done, room) = (taken.end, room - taken.len());
             range.start = taken.end;
             *position += taken.len();
             ranges.next_if(|(rest, _)| rest.is_empty());
         }
-        Some(window)
+        Some(ReadWindow(window))
     })
 }
 
@@ -264,8 +306,8 @@ mod tests {
         let ranges =
             ranges.map(|(start, length, position)| (ByteRange::at(start, length), position));
         let describe = |window: ReadWindow| {
-            let extents = window.ranges.finish();
-            (Vec::from_iter(extents.iter().map(|range| (range.start, range.end))), window.targets)
+            let targets = Vec::from_iter(window.0.iter().map(|(range, at)| (*at, range.len())));
+            (Vec::from_iter(window.extents().iter().map(|range| (range.start, range.end))), targets)
         };
         let expected = [
             (vec![(0, 15), (90, 100)], vec![(500, 10), (0, 5), (100, 10)]),

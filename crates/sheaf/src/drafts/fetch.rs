@@ -7,7 +7,7 @@ use sheaf_core::extents::Extents;
 use sheaf_net::{Budget, Buffer};
 use sheaf_store::Image;
 
-/// A window spans no more of the file than this, which bounds what is fetched for it.
+/// The most that is fetched for a window.
 pub const WINDOW: u64 = 1 << 20;
 
 /// The `wanted` bytes, in order.

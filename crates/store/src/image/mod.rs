@@ -239,6 +239,22 @@ impl Image {
         Ok(())
     }
 
+    /// How many stored bytes a read of the `wanted` ones would fetch, with those that lie between them.
+    pub async fn bytes_to_fetch(&self, wanted: &Extents) -> Result<u64, SheafError> {
+        let layers = self.manifest.layers.iter();
+        let slices = Vec::from_iter(layers.flat_map(|layer| slices_meeting(layer, wanted)));
+        let mut bytes = 0;
+        for batch in slices.chunks(AT_ONCE) {
+            self.open_indexes(batch).await?;
+            for &slice in batch {
+                let stretch = self.stretch(slice).await?;
+                let spans = stretch.entries_within(slice.range).filter_map(|it| it.span(wanted));
+                bytes += spans.map(ByteRange::len).sum::<u64>();
+            }
+        }
+        Ok(bytes)
+    }
+
     /// Copies what the image has of the `wanted` bytes into `window`, in which the bytes of
     /// `layout`, a superset, lie back to back. Leaves the rest of the window as it is.
     pub async fn read_over(
