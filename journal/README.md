@@ -137,6 +137,7 @@ Older entries use words that the code has since dropped:
 | [mpiio-small-calls](mpiio-small-calls.md) | Each rank gathers its writes and stores its own segments, so a write is not a commit |
 | [review-of-mpiio-rules](review-of-mpiio-rules.md) | What a tester found where provisional closes, deletes, looks and pins meet |
 | [provisional-closes](provisional-closes.md) | A close that leaves old bytes, a delete and an unfinished file all wait for the job to end well |
+| [held-writes](held-writes.md) | Collective writes stay with their ranks, as a part of the overlay that any rank can collect |
 | [mpiio-closes](mpiio-closes.md) | Every close commits, by joining its own draft a second time; the engine leaves the binding |
 | [mpiio-rules](mpiio-rules.md) | A thread in rank 0 serves the shared pointer, atomic mode and nonblocking collectives |
 | [ordinary-paths](ordinary-paths.md) | With `SHEAF_PATHS`, MPI itself writes a draft, which the close renames |

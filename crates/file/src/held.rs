@@ -38,7 +38,7 @@ pub trait Holders: Send {
     fn ask_all(&self, message: &[u8]) -> Result<Vec<Vec<u8>>>;
 }
 
-/// Collective, through MPI. Lets the other ranks reach this one's part. Gives nothing on all ranks or on none.
+/// Collective. Lets the other ranks reach this one's part. Gives nothing on all ranks or on none.
 pub type ConnectHolders = fn(Comm, Weak<HeldPart>) -> Option<Box<dyn Holders>>;
 
 /// What one rank holds.
@@ -140,10 +140,7 @@ impl HeldWrites {
 
     /// Collective. Whether writes can be held. Ranks listen for each other only from the first such write on.
     pub fn connect(&mut self, comm: Comm, connect: ConnectHolders) -> bool {
-        if self.others.is_none() && comm.can_swap() {
-            self.others = Some(connect(comm, Arc::downgrade(&self.own)));
-        }
-        matches!(self.others, Some(Some(_)))
+        self.others.get_or_insert_with(|| connect(comm, Arc::downgrade(&self.own))).is_some()
     }
 
     /// Comes before the first write, which begins this `generation` of the overlay of the `open`.

@@ -258,7 +258,7 @@ impl StoredBytes {
         self.overlay.update(|overlay| overlay.grow(hull.end));
         if self.held.is_empty() {
             let generation = self.overlay.unstored_generation().expect("it has just grown");
-            let appender = Appender::new(self.session, self.access.clone());
+            let appender = Appender::new(self.session, self.access.clone()).among(self.ranks);
             self.held.begin(self.id, generation, capacity, appender);
         }
         self.held.add(hull, runs, memory)

@@ -113,7 +113,8 @@ class Steps:
 
 
 def files_in_store():
-    return sum(len(names) for _, _, names in os.walk(os.environ["SHEAF_STORE"]))
+    folders = os.walk(os.environ["SHEAF_STORE"])
+    return sum(len(names) for path, _, names in folders if not path.endswith(".sheaf/reserve"))
 
 
 def main():

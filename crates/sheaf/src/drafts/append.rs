@@ -12,9 +12,9 @@ use sheaf_core::ByteRange;
 use sheaf_core::image::Segment;
 use sheaf_net::{Buffer, JoinHandle};
 
-use super::MemorySpan;
 use super::ranges::JoinedRanges;
 use super::session::Session;
+use super::{MemorySpan, direct};
 use crate::{RankMemory, SheafError};
 
 /// A segment ends at these sizes of its data and of its index. It is then synced while later writes
@@ -24,6 +24,8 @@ const INDEX_BYTES: usize = 16 << 10;
 /// About what an entry takes in an index, without its extents.
 const ENTRY_BYTES: usize = 256;
 const EXTENTS_A_WINDOW: usize = 1 << 15;
+/// About the most that an extent takes in an index.
+const EXTENT_BYTES: usize = 4;
 
 type StoreTask<T> = JoinHandle<Result<T, SheafError>>;
 
@@ -38,6 +40,9 @@ pub struct Appender {
     error: Arc<OnceLock<SheafError>>,
     /// The range from the first byte in those segments to the last.
     hull: Option<ByteRange>,
+    /// The size of index at which a segment ends, and the most extents in a window.
+    index_bytes: usize,
+    extents_a_window: usize,
 }
 
 struct OpenSegment {
@@ -51,6 +56,7 @@ struct WriteWindow {
     ranges: JoinedRanges,
     buffer: Buffer,
     filled: usize,
+    most_extents: usize,
 }
 
 impl WriteWindow {
@@ -67,7 +73,7 @@ impl WriteWindow {
     fn can_take(&self, offset: u64) -> bool {
         self.filled < self.buffer.len()
             && self.ranges.last.end <= offset
-            && self.ranges.complete() < EXTENTS_A_WINDOW
+            && self.ranges.complete() < self.most_extents
     }
 }
 
@@ -81,7 +87,17 @@ impl Appender {
             finishing: Vec::new(),
             error: Arc::default(),
             hull: None,
+            index_bytes: INDEX_BYTES,
+            extents_a_window: EXTENTS_A_WINDOW,
         }
+    }
+
+    /// The same, if the segments of so many `ranks` interleave. A reader needs an index of each at once, and
+    /// can read by itself only if those are small together.
+    pub fn among(self, ranks: u32) -> Self {
+        // An index may be one window over its size.
+        let index_bytes = INDEX_BYTES.min(direct::INDEX_BYTES as usize / 2 / ranks as usize);
+        Self { index_bytes, extents_a_window: index_bytes / 2 / EXTENT_BYTES, ..self }
     }
 
     /// From the first byte that it holds to the last, if it holds any.
@@ -126,19 +142,22 @@ impl Appender {
         let length = wanted.min(allowance.window as u64) as usize;
         self.session.make_way_for(length);
         let buffer = self.session.wait(allowance.windows.buffer(length))?;
-        Ok(WriteWindow { ranges: JoinedRanges::default(), buffer, filled: 0 })
+        let most_extents = self.extents_a_window;
+        Ok(WriteWindow { ranges: JoinedRanges::default(), buffer, filled: 0, most_extents })
     }
 
     fn store(
         &mut self,
-        WriteWindow { ranges, buffer, filled }: WriteWindow,
+        WriteWindow { ranges, buffer, filled, .. }: WriteWindow,
     ) -> Result<(), SheafError> {
         let extents = ranges.finish();
         let bytes = buffer.freeze().slice(..filled);
         let hull = extents.hull();
         self.hull = Some(self.hull.map_or(hull, |all| all.cover(hull)));
         let is_over = |open: &OpenSegment| {
-            hull.start < open.end || open.bytes >= SEGMENT_BYTES || open.index_bytes >= INDEX_BYTES
+            hull.start < open.end
+                || open.bytes >= SEGMENT_BYTES
+                || open.index_bytes >= self.index_bytes
         };
         if self.open.as_ref().is_some_and(is_over) {
             self.end_segment();

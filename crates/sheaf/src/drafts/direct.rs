@@ -23,7 +23,7 @@ use crate::{RankMemory, SheafError};
 
 /// The largest manifest that every rank may hold, and the most that the indexes of one read take.
 const MANIFEST_BYTES: u64 = 256 << 10;
-const INDEX_BYTES: u64 = 1 << 20;
+pub(super) const INDEX_BYTES: u64 = 1 << 20;
 const PIECES_A_WINDOW: usize = 1 << 12;
 /// The window while a server is down. Rebuilding a range reads as much from every other stripe of
 /// its group.
