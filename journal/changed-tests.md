@@ -848,6 +848,12 @@ None of these had a second reader. See [the review](review-of-the-data-path.md).
 | `a_lost_or_crawling_server_adds_little_to_a_save_whose_disks_have_long_queues` | 32b88ccc and d3574935 expected up to three of its 48 seeds to add up to 1.5 s, where the limit is 1 s | Its second reader refused that. It raised a fault test's limit for [a regression of our own](no-phases.md#still-failing), and would have hidden another. The test is as it was, and **fails** |
 | `test_a_file_that_is_written_over_and_over_does_not_grow`, on servers | It asks that the servers' files take under 3 times the file's size, and failed once in the whole suite. In 14 further runs the two kept checkpoints took 2.70 times, and the copies of the catalog 0.19 to 0.295 more, of the 0.296 that were left. b48df880 gave the catalog 0.5 | Its second reader refused that, since the failed run's files were not seen, and a leak in the catalog could hide. The test is as it was, and **can fail**. Compare the catalog's size after 8 and 32 passes, and with an earlier build |
 
+## Held writes
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `interfaces/stranger_takes_every_permit` | its job has `SHEAF_COMPRESS=on`, since [a large write of two ranks in a folder](held-writes.md) otherwise no longer goes through an aggregator | the same. It still requires that both permits were taken |
+
 ## Failures that are left as they are
 
 The whole suite ran on d3574935. No test was changed for these, and none was tried on an earlier build, so they may be regressions.

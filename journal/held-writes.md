@@ -38,3 +38,5 @@ while the indexes say that it would fetch more. A large collective read in a fol
 
 The first version left a segment's index as large as for independent writes. Eight ranks' tiny pieces then made a file that no rank could read by itself, and 400 such files
 took 575 MB in `stored/many_open_files_exceed_the_memory_limit`. Held segments now end sooner, so that all ranks' indexes at one offset stay under that limit.
+That left 166 MB of the 160 allowed, since each tiny read now fetched a block from each of eight layers. A heap profile showed no leak, but much turnover of those blocks.
+So a small write whose runs average 16 bytes or less goes to the overlay as before, which joins them. **Many variables of such runs still cost a revision for each 512 KiB.**

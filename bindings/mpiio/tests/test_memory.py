@@ -77,7 +77,7 @@ def holds_a_place(process):
     return any(row[-1].startswith("@sheaf/place-") for row in sockets_of(process, "unix"))
 
 
-class Memory(Rig):
+class Crowd(Rig):
     def setUp(self):
         super().setUp()
         self.client = self.compile("mpicc.openmpi", "crowd.c")
@@ -121,6 +121,20 @@ class Memory(Rig):
     def stays_within_the_limit(self, ranks, mebibytes, how):
         self.assertLessEqual(*self.footprint(ranks, mebibytes, how))
 
+
+class MemoryOfHeldWrites(Crowd):
+    """In a folder these calls need no aggregator, so the limit has nothing for one."""
+
+    folder_format = "segments"
+
+    def test_large_collective_calls_stay_within_the_limit(self):
+        self.stays_within_the_limit(32, 16, "pairs")
+
+    def test_hundreds_of_files_that_hold_writes_stay_within_the_limit(self):
+        self.stays_within_the_limit(2, 1, "held")
+
+
+class Memory(Crowd):
     def test_a_short_peak_is_seen(self):
         self.assertGreater(*self.footprint(1, 150 if self.aggregators else 400, "spike"))
 

@@ -261,7 +261,9 @@ impl OpenDraft {
         }
         let hull = runs.hull_of_all(comm);
         let is_blocked = comm.any(self.stored.is_overlay_in_the_way(hull, runs));
-        if (is_blocked && cost <= overlay::MOST_AT_ONCE)
+        // The overlay joins the ranks' runs. Stored apart, the tiniest would cost every reader more than their bytes.
+        let has_tiniest_runs = || 2 * comm.sum(runs.length()) <= cost;
+        if (cost <= overlay::MOST_AT_ONCE && (is_blocked || has_tiniest_runs()))
             || !self.stored.can_hold(comm, self.options.connect_holders)
         {
             return Ok(false);

@@ -29,7 +29,7 @@ print(flush=True)
 sys.stdin.read()
 """
 stranger, folder, names = as_user(STRANGER), Folder(), SCRATCH / "names"
-# Only a large write of pieces that interleave goes through an aggregator.
+# In a folder, a write of a few ranks goes through an aggregator only if it is large and must be compressed.
 EACH = 40 * MiB
 
 
@@ -38,7 +38,7 @@ def save(file):
 
 
 steps = [*save("first"), "pause between", *save("second")]
-with Steps(folder, steps, mpi="mpich", preload=[shim(HERE / "bound_names.c")], BOUND_NAMES=names) as job:
+with Steps(folder, steps, mpi="mpich", preload=[shim(HERE / "bound_names.c")], BOUND_NAMES=names, SHEAF_COMPRESS="on") as job:
     job.reach("between")
     seen = list(dict.fromkeys(name.rpartition("-")[0] for name in names.read_text().split() if "place-" in name))
     require(len(seen) == 2, f"the ranks and their aggregator have not each taken a permit: {seen}")

@@ -1,7 +1,7 @@
 /* crowd HOW MIB: each rank moves MIB at a time, in ways that take buffers: mostly "alone", in many
  * "files" at once, or in "pairs". A "spike" only takes MIB for a moment. "own" writes a
  * file for each rank, and "touch" then changes a few bytes of it. "scatter" writes short pieces,
- * and "saved" does so together, in hundreds of files that all stay open.
+ * and "saved" does so together, in hundreds of files that all stay open. "held" writes long pieces to those.
  * Rank 0 prints all the ranks' process ids before the work and "done" after it, and each time
  * waits for a line on its standard input, or for its end. */
 #include "check.h"
@@ -140,6 +140,15 @@ static void save_to_hundreds_of_files(void) {
     for (int index = 0; index < SAVED_FILES; index++) OK(MPI_File_close(&saved_files[index]));
 }
 
+static void hold_in_hundreds_of_files(void) {
+    int part = length / 2;
+    for (int turn = 0; turn < 3 * SAVED_FILES; turn++) {
+        MPI_Offset at = (MPI_Offset)(turn / SAVED_FILES * size + rank) * part;
+        OK(MPI_File_write_at_all(saved_files[turn % SAVED_FILES], at, bytes, part, MPI_BYTE, MPI_STATUS_IGNORE));
+    }
+    for (int index = 0; index < SAVED_FILES; index++) OK(MPI_File_close(&saved_files[index]));
+}
+
 static void wait_for_a_line(const char *last_word) {
     if (rank == 0) {
         puts(last_word);
@@ -158,13 +167,14 @@ int main(int count, char **arguments) {
     length = atoi(arguments[2]) << 20;
     bytes = memset(malloc(length), 1, length);
     MPI_Comm_split(MPI_COMM_WORLD, rank / 2, rank, &pair);
-    if (!strcmp(arguments[1], "saved")) open_hundreds_of_files();
+    if (!strcmp(arguments[1], "saved") || !strcmp(arguments[1], "held")) open_hundreds_of_files();
     MPI_Gather(&id, 1, MPI_INT, ids, 1, MPI_INT, 0, MPI_COMM_WORLD);
     for (int other = 0; other < size && rank == 0; other++) printf("%d ", ids[other]);
     wait_for_a_line("");
     if (!strcmp(arguments[1], "alone")) use_own_file(), use_common_file();
     if (!strcmp(arguments[1], "scatter")) scatter_over_own_file();
     if (!strcmp(arguments[1], "saved")) save_to_hundreds_of_files();
+    if (!strcmp(arguments[1], "held")) hold_in_hundreds_of_files();
     if (!strcmp(arguments[1], "own")) use_own_file();
     if (!strcmp(arguments[1], "touch")) touch_own_file();
     if (!strcmp(arguments[1], "files")) use_many_files(pair, rank / 2);
