@@ -39,6 +39,7 @@ Older entries use words that the code has since dropped:
 | [many-small-variables](many-small-variables.md) | Short strands, digests of lists and cheaper expiry make a small save four times as fast |
 | [scattering](scattering.md) | A restart on another grid reads each segment once, and scatters it |
 | [one-restart](one-restart.md) | A restart reads each byte on the node that wants most of it, in tasks that get smaller |
+| [sheets](sheets.md) | A node that wants nearly all of a range reads it as it lies, and merges no lists |
 | [deputies](deputies.md) | The root gives its tasks through a deputy for each group of nodes |
 | [one-checksum](one-checksum.md) | A server sums each byte once |
 | [tiny-pieces](tiny-pieces.md) | Piece lists are compact, and one that is repeated is not sent again |

@@ -116,6 +116,16 @@ fn any_grid_reads_the_same_bytes_and_few_in_vain_also_with_holes_and_after_an_up
     }
 }
 
+/// Each rank's index is longer than all that its reader keeps of them.
+#[test]
+fn tiny_pieces_are_read_on_other_ranks_with_little_in_vain() {
+    let (rig, layout) = (folder(), dealt(SIZE, 24, 40));
+    save(&rig, 1, &layout).unwrap();
+    let image = Image::default().updated(1, SIZE, &layout);
+    let report = load(&rig, &dealt(SIZE, 5, 100), &image).unwrap();
+    assert!(report.traffic.storage < SIZE * 3 / 2, "{report:?}");
+}
+
 #[test]
 fn ranks_that_have_swapped_two_pieces_are_not_taken_for_those_that_saved() {
     let (rig, mut layout) = (folder(), skewed());

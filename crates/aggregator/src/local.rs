@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use sheaf_core::listing::NodeLists;
 use sheaf_core::memory::NoMemory;
 use sheaf_core::message::aggregator::TaskResult;
 use sheaf_core::message::job::{List, Listed, Node, Stale};
@@ -45,6 +46,16 @@ pub trait LocalNode: Send + Sync {
 
     /// The reverse of [`Self::take`].
     async fn give(&self, share: Share, bytes: Bytes) -> Result<(), NotMoved>;
+
+    /// Gives the ranks that have these `lists` their bytes of a [sheet](sheaf_core::sheets), which begins at the
+    /// offset `start`.
+    async fn deal(
+        &self,
+        attempt: AttemptId,
+        lists: &NodeLists,
+        start: u64,
+        sheet: Bytes,
+    ) -> Result<(), NotMoved>;
 
     /// A buffer of which the ranks are to copy so many `shared` bytes.
     fn slot(&self, length: usize, shared: usize) -> Result<Buffer, NoMemory>;

@@ -243,10 +243,10 @@ impl<'a> StrandedTask<'a> {
     ) -> Result<Done, AggregatorError> {
         let lists = self.crew.lists.select(is_wanted);
         let _alone = self.walking.lock().await;
-        let walker = Arc::new(walker(self.cell).for_ranks(lists));
+        let walker = walker(self.cell).for_ranks(lists);
         let first_serial = self.begun.fetch_add(1, Relaxed) * SERIALS_EACH;
         match *self.request.task {
-            Task::Save(_) => save(walker, self.request, first_serial).await,
+            Task::Save(_) => save(walker.into(), self.request, first_serial).await,
             _ => load(walker).await,
         }
     }

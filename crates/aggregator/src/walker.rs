@@ -34,7 +34,7 @@ pub struct Walker {
     pub home: Option<usize>,
     /// The lists of some ranks of this node, if the walk is for those alone.
     only: Option<NodeLists>,
-    range: ByteRange,
+    pub range: ByteRange,
     is_load: bool,
     parity: u8,
     /// See [`RunTask::patience_with_nodes`].
@@ -80,6 +80,13 @@ impl Walker {
     /// The same walker for only the ranks that have these `lists`. Its one holder must be their node.
     pub fn for_ranks(self, lists: NodeLists) -> Self {
         Self { only: Some(lists), ..self }
+    }
+
+    /// The one node that has pieces in the cell, and the lists to walk, if that is this process's node.
+    pub fn lists_at_home(&self) -> Option<(NodeId, NodeLists)> {
+        let [node] = self.holders[..] else { return None };
+        let crew = self.nodes.local(node)?.crew(self.attempt).ok()?;
+        Some((node, self.only.clone().unwrap_or(crew.lists)))
     }
 
     /// A walk over the nodes' pieces and, in a save, over the layers that it compacts.

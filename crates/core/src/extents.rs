@@ -93,7 +93,7 @@ impl Extents {
     fn push_repeat(&mut self, pattern: Pattern, laps: Laps) {
         self.share();
         let laid = Laid { list: pattern.list(), laps };
-        let (first, last) = (laid.at_position(0), laid.at_position(laps.bytes - 1));
+        let (first, last) = (laid.at_position(0), laid.last_byte());
         let Totals { end, bytes, count } = self.repeated();
         assert!(end <= laid.offset(first), "a repeat is out of order");
         let through = Totals {
@@ -233,6 +233,31 @@ impl Extents {
         Ranges::new(self, self.at_offset(within.start), within.end)
     }
 
+    /// Copies what it has `within` a range out of `file`, which begins at the offset `start`. The bytes are laid
+    /// back to back at the start of `into`, and the rest of that is given back.
+    pub fn gather<'a>(
+        &self,
+        within: ByteRange,
+        file: &[u8],
+        start: u64,
+        into: &'a mut [u8],
+    ) -> &'a mut [u8] {
+        self.within(within).fold(into, |into, range| {
+            let (place, rest) = into.split_at_mut(range.len() as usize);
+            copy(&file[range.relative_to(start).indices()], place);
+            rest
+        })
+    }
+
+    /// The reverse of [`Self::gather`]: `from` has all its bytes `within` a range, and `file` is that range.
+    pub fn spread(&self, within: ByteRange, from: &[u8], file: &mut [u8]) {
+        self.within(within).fold(from, |from, range| {
+            let (bytes, rest) = from.split_at(range.len() as usize);
+            copy(bytes, &mut file[range.relative_to(within.start).indices()]);
+            rest
+        });
+    }
+
     /// How many of its bytes lie before `offset`.
     pub fn position_of(&self, offset: u64) -> u64 {
         let Some((part, point)) = self.at_offset(offset) else { return self.bytes() };
@@ -264,6 +289,12 @@ impl Extents {
         let Some((part, point)) = self.at_position(position) else { return self.count() };
         let (laid, before) = self.part(part);
         (before.count + laid.number(point) - laid.number(laid.at_position(0))) as usize
+    }
+
+    /// How many ranges end `within` a range of the file.
+    pub fn count_within(&self, within: ByteRange) -> usize {
+        let packed = self.packed(within);
+        self.number_at(packed.end) - self.number_at(packed.start)
     }
 
     /// The position at which the first `count` ranges from `position` on end. That must be at least one.
@@ -333,6 +364,19 @@ impl Extents {
     /// Checks an encoding of ranges that came from outside.
     pub fn decode(encoded: Vec<u8>) -> Result<Self, Malformed> {
         Ok(Self { repeats: Vec::new(), rest: List::decode(encoded)? })
+    }
+}
+
+/// As `copy_from_slice`, whose call takes longer than moving a single cell.
+#[inline(always)]
+fn copy(from: &[u8], to: &mut [u8]) {
+    #[inline(always)]
+    fn as_cell<const N: usize>(from: &[u8], to: &mut [u8]) -> Option<()> {
+        *<&mut [u8; N]>::try_from(to).ok()? = from.try_into().ok()?;
+        Some(())
+    }
+    if as_cell::<8>(from, to).or_else(|| as_cell::<4>(from, to)).is_none() {
+        to.copy_from_slice(from);
     }
 }
 

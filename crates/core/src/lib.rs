@@ -48,6 +48,7 @@ mod report;
 pub mod retry;
 pub mod roster;
 pub mod scatter;
+pub mod sheets;
 pub mod snapshot;
 mod spelling;
 pub mod strands;

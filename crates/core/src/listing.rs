@@ -48,10 +48,13 @@ impl RankList {
         &self.batches[self.batches.partition_point(|(batch, _)| batch.hull().end <= offset)..]
     }
 
-    fn within(&self, range: ByteRange) -> impl Iterator<Item = ByteRange> + '_ {
+    pub fn batches_meeting(&self, range: ByteRange) -> impl Iterator<Item = &Extents> {
         let batches = self.batches_from(range.start).iter().map(|(batch, _)| batch);
-        let batches = batches.take_while(move |batch| batch.hull().start < range.end);
-        batches.flat_map(move |batch| batch.within(range))
+        batches.take_while(move |batch| batch.hull().start < range.end)
+    }
+
+    pub fn within(&self, range: ByteRange) -> impl Iterator<Item = ByteRange> + '_ {
+        self.batches_meeting(range).flat_map(move |batch| batch.within(range))
     }
 
     /// How many of its bytes lie before `offset`.
@@ -75,6 +78,11 @@ impl RankList {
     /// How many ranges it has.
     pub fn count(&self) -> u64 {
         self.batches.iter().map(|(batch, _)| batch.count() as u64).sum()
+    }
+
+    /// How many of those end in `range`.
+    pub fn count_within(&self, range: ByteRange) -> u64 {
+        self.batches_meeting(range).map(|batch| batch.count_within(range) as u64).sum()
     }
 
     fn fingerprint(&self, key: FingerprintKey) -> Fingerprint {
@@ -124,6 +132,10 @@ impl NodeLists {
         self.ranks.get(&rank).map(Arc::as_ref)
     }
 
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (Rank, &RankList)> {
+        self.ranks.iter().map(|(rank, list)| (*rank, &**list))
+    }
+
     /// The range of the file in which a rank holds `part` of its `ranges`, if those lay back to back.
     pub(crate) fn part_of(&self, ranges: RankRanges, part: ByteRange) -> ByteRange {
         let Some(list) = self.of(ranges.rank) else { return ByteRange::default() };
@@ -158,14 +170,17 @@ impl NodeLists {
         counts.into_census(node, stripe, || Fingerprint::of_all(of_ranks))
     }
 
-    /// Work that a census would otherwise do itself, in parts that can be done side by side: taking the
-    /// fingerprint of each long list that has none yet.
-    pub fn fingerprinting(&self, key: FingerprintKey) -> Vec<impl FnOnce() + Send + use<>> {
-        /// A list with fewer ranges takes less time than handing it to a thread.
+    /// The ranks with long lists that have no fingerprint yet. A census would take theirs one after another.
+    pub fn unfingerprinted(&self) -> Vec<Rank> {
+        /// A list with fewer ranges takes less time than asking its rank.
         const LONG: u64 = 1 << 12;
-        let lists =
-            self.ranks.values().filter(|it| it.fingerprint.get().is_none() && it.count() >= LONG);
-        lists.cloned().map(|list| move || _ = list.fingerprint(key)).collect()
+        let lacks = |list: &RankList| list.fingerprint.get().is_none() && list.count() >= LONG;
+        self.iter().filter(|(_, list)| lacks(list)).map(|(rank, _)| rank).collect()
+    }
+
+    /// Keeps the `fingerprint` that `rank` has taken of its list. All copies of that list get it.
+    pub fn note_fingerprint(&self, rank: Rank, fingerprint: Fingerprint) {
+        self.of(rank).inspect(|list| _ = list.fingerprint.set(fingerprint));
     }
 
     /// Every piece from the start of `range` up to where there are about `limit` of them.

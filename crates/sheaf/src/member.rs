@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use sheaf_catalog::Recollection;
 use sheaf_coordinator::{Context, Recorder};
+use sheaf_core::codec::encode;
 use sheaf_core::digest::Digest;
 use sheaf_core::layout::Layout;
 use sheaf_core::memory::{NoMemory, try_vec};
@@ -94,7 +95,7 @@ impl Member {
         warn_of_short_lease(&context.cluster, settings);
         let lender = Lender::new(&context.host, context.cluster.stripe as usize);
         let worker = Worker::new(&context.host, context.cluster.clone(), lender.clone());
-        let name = sheaf_core::codec::encode(&(scope, &settings.job, &settings.node));
+        let name = encode(&(scope, &settings.job, &settings.node));
         let names = LeaderNames::new(xxh3_128(&name));
         let pages = Pages::new(&context.cluster);
         let service = lender.service(&pages.service(&worker.service()));
@@ -126,7 +127,11 @@ impl Member {
                 Err(Status::Invalid.because(format!("job {job} already has a rank {rank}")))
             }
             // If the link has closed, entering the call notices that and asks the catalog.
-            _ => member.enter(None).await,
+            _ => {
+                // The leader needs these cores as soon as long lists arrive.
+                member.offer_cores().await;
+                member.enter(None).await
+            }
         };
         match joined {
             Ok(_) => Ok(member),
@@ -298,8 +303,9 @@ impl Member {
     async fn send_list(&self, table: &Table) -> Result<(), NoMemory> {
         let mut batches =
             table.extents().batches((self.context.cluster.stripe as usize / 32).max(4));
-        let first = Describe { first: true, extents: batches.next().unwrap_or_default() };
-        let rest = batches.map(|extents| Describe { first: false, extents });
+        let describe = |first, batch| Describe { first, extents: encode(&batch).into() };
+        let first = describe(true, batches.next().unwrap_or_default());
+        let rest = batches.map(|batch| describe(false, batch));
         for batch in std::iter::once(first).chain(rest) {
             // If the link has closed, entering the call notices that.
             let Ok(kept) = self.link.call(&batch).await else { break };

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use sheaf_core::codec::Malformed;
 use sheaf_core::extents::{Extents, Pattern};
-use sheaf_core::image::{Entry, Index, Segment};
+use sheaf_core::image::{Blob, Entry, Index, Segment};
 use sheaf_core::{ByteRange, MAX_FILE_SIZE, SheafError, Status};
 use sheaf_format::Directory;
 
@@ -25,6 +25,25 @@ pub struct Excerpt {
     pub entries: Vec<Entry>,
 }
 
+/// An excerpt would take more of its index than its reader has memory for.
+pub struct TooLong;
+
+fn head_of(reader: &dyn SegmentReader) -> u64 {
+    (reader.stripe() / HEADS_A_STRIPE).max(LEAST_HEAD)
+}
+
+/// The blob of the index of `segment`, if only some of it is to be read.
+fn to_excerpt<'a>(
+    reader: &dyn SegmentReader,
+    segment: &'a Segment,
+    needed: ByteRange,
+    room: u64,
+) -> Option<&'a Blob> {
+    let Index::Stored(blob) = &segment.index else { return None };
+    let is_long = blob.length() > room.max(HEADS_READ_WHOLE * head_of(reader));
+    (segment.has_directory && is_long && !needed.contains(segment.hull)).then_some(blob)
+}
+
 impl Excerpt {
     /// The entries of `segment` that meet `needed`, and then as many as take about `room` bytes of its index
     /// together. An index that is short, or has no directory, gives all.
@@ -34,19 +53,39 @@ impl Excerpt {
         needed: ByteRange,
         room: u64,
     ) -> Result<Self, SheafError> {
-        let head = (reader.stripe() / HEADS_A_STRIPE).max(LEAST_HEAD);
+        let excerpt = Self::read_at_most(reader, segment, needed, room, u64::MAX).await?;
+        excerpt.map_err(|TooLong| Status::Corrupt.because("an index is longer than any can be"))
+    }
+
+    /// How much of its index [`Self::read`] is likely to take at most.
+    pub(crate) fn likely_length(
+        reader: &dyn SegmentReader,
+        segment: &Segment,
+        needed: ByteRange,
+        room: u64,
+    ) -> u64 {
         let length = segment.index.length();
-        if let Index::Stored(blob) = &segment.index
-            && segment.has_directory
-            && length > room.max(HEADS_READ_WHOLE * head)
-            && !needed.contains(segment.hull)
-        {
-            let extents = Extents::from_iter([ByteRange::at(0, length)]);
-            let index =
-                StoredIndex { reader, segment, whole: Entry { extents, data: blob.clone() } };
-            return index.excerpt(&index.directory(head).await?, needed, room).await;
-        }
-        Ok(Self { range: ByteRange::ALL, entries: reader.entries(segment).await? })
+        let Some(_) = to_excerpt(reader, segment, needed, room) else { return length };
+        let even_part = length / (segment.hull.len() / needed.len().max(1)).max(1);
+        length.min(room.max(HEADS_READ_WHOLE * head_of(reader)) + 2 * even_part)
+    }
+
+    /// As [`Self::read`], with so many bytes of the index at `most`. That must be no less than the
+    /// [likely length](Self::likely_length). The length of the index is always enough.
+    pub(crate) async fn read_at_most(
+        reader: &dyn SegmentReader,
+        segment: &Segment,
+        needed: ByteRange,
+        room: u64,
+        most: u64,
+    ) -> Result<Result<Self, TooLong>, SheafError> {
+        let Some(blob) = to_excerpt(reader, segment, needed, room) else {
+            return Ok(Ok(Self { range: ByteRange::ALL, entries: reader.entries(segment).await? }));
+        };
+        let extents = Extents::from_iter([ByteRange::at(0, blob.length())]);
+        let index = StoredIndex { reader, segment, whole: Entry { extents, data: blob.clone() } };
+        let most = if most < blob.length() { most } else { u64::MAX };
+        index.excerpt(&index.directory(head_of(reader)).await?, needed, room, most).await
     }
 }
 
@@ -83,7 +122,8 @@ impl StoredIndex<'_> {
         directory: &Directory,
         needed: ByteRange,
         room: u64,
-    ) -> Result<Excerpt, SheafError> {
+        most: u64,
+    ) -> Result<Result<Excerpt, TooLong>, SheafError> {
         let hulls = directory.hulls();
         let first = hulls.partition_point(|hull| hull.end <= needed.start);
         let start = hulls[..first].last().map_or(0, |hull| hull.end);
@@ -95,6 +135,9 @@ impl StoredIndex<'_> {
 
         let (mut listed, mut places) = (Vec::new(), BTreeMap::new());
         if let Some(last) = fitting.last() {
+            if place_through(last).len() > most {
+                return Ok(Err(TooLong));
+            }
             let bytes = self.read(place_through(last)).await?;
             let (origin, mut taken) = (place_through(last).start, 0);
             for number in first..=last {
@@ -109,6 +152,9 @@ impl StoredIndex<'_> {
                 if !is_wanted(number, taken) {
                     break;
                 }
+                if taken > most {
+                    return Ok(Err(TooLong));
+                }
                 places.extend(new);
                 listed.push(entry);
             }
@@ -117,10 +163,10 @@ impl StoredIndex<'_> {
         let patterns = self.patterns(&Vec::from_iter(places)).await?;
         let pattern = |number| patterns.get(&number).cloned().ok_or(Malformed("repeat"));
         let entries: Result<_, _> = listed.into_iter().map(|entry| entry.with(pattern)).collect();
-        Ok(Excerpt {
+        Ok(Ok(Excerpt {
             range: ByteRange::new(start, end),
             entries: entries.map_err(|why| self.damaged(why))?,
-        })
+        }))
     }
 
     /// The patterns at these sorted `places`, by their numbers. Neighbours are read together.

@@ -101,8 +101,8 @@ const DECODERS: &[fn(&[u8])] = decoders! {
     requests: Identify, Renew, aggregator::Introduce, aggregator::RunTask,
         job::Greet, job::JoinTree, job::Attach, job::Arrive, job::Describe, job::Enter, job::CallStarted,
         job::TakeCensus, job::RunLost, job::Leave, job::List, share::Pull, share::BorrowSlot, share::ReturnSlot, share::Deliver, job::PingRanks,
-        share::TakePacket, share::GivePacket, share::CopyShared, job::Reattach, job::PingLeader,
-        job::RollCall, job::FetchPage, job::Vote, rank::OfferCores, rank::RunStrand, rank::StrandProgress, server::TimeWrites,
+        share::TakePacket, share::GivePacket, share::CopyShared, share::CopySheet, job::Reattach, job::PingLeader,
+        job::RollCall, job::FetchPage, job::Vote, rank::OfferCores, rank::RunStrand, rank::StrandProgress, rank::TakeFingerprint, server::TimeWrites,
         server::MeasureRoom,
         aggregator::Appoint, aggregator::IntroduceMember, aggregator::PassOn, aggregator::CheckMembersGrant,
         aggregator::CheckGrant,
@@ -112,7 +112,7 @@ const DECODERS: &[fn(&[u8])] = decoders! {
         server::LocateCopy, server::Inventory, server::Delete, server::Probe, Swap,
         server::ListAside, server::ReleaseAside, server::Testify, server::CastBallot,
         watch::ProbeAggregator, watch::ProbeCatalog;
-    values: Extents, Manifest, Vec<Entry>, Items, Selector,
+    values: Extents, sheaf_core::extents::Packed, Manifest, Vec<Entry>, Items, Selector,
         records::Rendezvous, records::Run, records::OpenAttempt, records::MaintenanceOwner, records::File
 };
 

@@ -162,7 +162,7 @@ impl Aggregator {
             }
             match &*request.task {
                 Task::Save(cell) => save::save(walker(cell).into(), request, 0).await,
-                Task::Load(cell) => load::load(walker(cell).into()).await,
+                Task::Load(cell) => load::load(walker(cell)).await,
                 Task::Check(cell) => save::check(walker(cell).into()).await,
                 Task::Scatter(cell, pass, pages) => scattering().scatter(cell, *pass, pages).await,
                 Task::Survey(cell, grain, pages) => scattering().survey(cell, *grain, pages).await,

@@ -46,6 +46,17 @@ impl List {
         take_varint(&self.encoded, &mut 0)
     }
 
+    /// Its last range, which it must have, and the mark before that.
+    pub fn last_range(&self) -> (Mark, ByteRange) {
+        // Only the last byte of a varint has no high bit, so the two can be found from the end.
+        let ends = self.encoded.iter().enumerate().rev().filter(|(_, byte)| **byte < 0x80);
+        let read = ends.map(|(at, _)| at + 1).nth(2).unwrap_or(0);
+        let (gap, length) = take_pair(&self.encoded, &mut { read }).expect("it has a range");
+        let Mark { end, bytes, count, .. } = self.last;
+        let mark = Mark { read, end: end - length - gap, bytes: bytes - length, count: count - 1 };
+        (mark, ByteRange::new(end - length, end))
+    }
+
     /// The last mark that `is_passed`, which the first is taken to be, and the start of the range after it.
     /// The end of the list must not be passed.
     #[inline]

@@ -126,6 +126,18 @@ impl<'a> Laid<'a> {
         Point { cut: rest - point.mark.bytes * self.laps.unit, ..point }
     }
 
+    /// Its last byte. Most repeats end with a lap, and are spared the search.
+    pub fn last_byte(self) -> Point {
+        match divide(self.laps.skip + self.laps.bytes, self.bytes_in_lap()) {
+            (laps, 0) => {
+                let (mark, range) = self.list.last_range();
+                let cut = range.len() * self.laps.unit - 1;
+                Point { lap: laps - 1, mark, start: range.start, cut }
+            }
+            _ => self.at_position(self.laps.bytes - 1),
+        }
+    }
+
     /// The first byte from `offset` on, which must not lie before the origin.
     pub fn at_offset(self, offset: u64) -> Point {
         let Laps { origin, unit, period, .. } = self.laps;

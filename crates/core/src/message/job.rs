@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{at_most, checked};
 use crate::encoded::Compression;
-use crate::extents::{Extents, Packed};
+use crate::extents::Extents;
 use crate::fingerprint::FingerprintKey;
 use crate::memory::NoMemory;
 use crate::plan::{Census, Domains};
@@ -121,8 +121,9 @@ pub struct Arrive {
 pub struct Describe {
     /// Whether this starts a new list. If a rank sends no list for a call, its last one is used.
     pub first: bool,
-    /// The batch, which may use the patterns of the list's earlier ones.
-    pub extents: Packed,
+    /// The batch, which may use the patterns of the list's earlier ones. It is an encoded
+    /// [`Packed`](crate::extents::Packed), so that the one thread which reads all ranks' links need not check it.
+    pub extents: bytes::Bytes,
 }
 
 /// Every rank below the asker has entered a call. The reply is the call's outcome.

@@ -8,10 +8,11 @@ use serde::{Deserialize, Serialize};
 use super::aggregator::TaskResult;
 use crate::codec::checked;
 use crate::encoded::Compression;
+use crate::fingerprint::{Fingerprint, FingerprintKey};
 use crate::image::Segment;
 use crate::roster::Roster;
 use crate::strands::{Cores, Room};
-use crate::{ByteRange, ObjectId, ServerId, requests};
+use crate::{AttemptId, ByteRange, ObjectId, ServerId, requests};
 
 /// A rank says on which cores it can work in its calls from now on, or that it cannot.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -76,8 +77,13 @@ pub struct StrandBytes {
     pub stored: u64,
 }
 
+/// Has a rank take the fingerprint of its pieces, on its own core.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct TakeFingerprint(pub AttemptId, pub FingerprintKey);
+
 requests! {
     80: OfferCores => ();
     81: RunStrand => TaskResult;
     82: StrandProgress => StrandBytes;
+    83: TakeFingerprint => Option<Fingerprint>;
 }

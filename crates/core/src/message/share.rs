@@ -175,6 +175,23 @@ checked! {
     copy: CopyShared => copy.rank_places.places.hull().end <= copy.slot.length.into()
 }
 
+/// A leader asks a rank to copy its bytes out of a [sheet](crate::sheets).
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct CopySheet {
+    /// The call that it is for.
+    pub attempt: AttemptId,
+    /// The slot that has the sheet.
+    pub slot: SlotName,
+    /// The sheet's range, and what the rank has there.
+    pub ranges: RankRanges,
+}
+
+checked! {
+    /// The slot has all of the range.
+    copy: CopySheet => copy.ranges.range.len() == u64::from(copy.slot.length)
+}
+
 /// Whether a rank has copied its bytes through a slot.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CopyResult {
@@ -232,6 +249,7 @@ requests! {
     50: Deliver => Result<(), NotMoved>;
     52: BorrowSlot => Result<Option<LentSlot>, NotMoved>;
     53: ReturnSlot => Result<bool, Stale>;
+    55: CopySheet => Result<CopyResult, NotMoved>;
     56: TakePacket => Result<(), NotMoved>;
     57: GivePacket => Result<(), NotMoved>;
     58: CopyShared => Result<CopyResult, NotMoved>;

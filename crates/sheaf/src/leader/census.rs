@@ -12,9 +12,10 @@ use parking_lot::Mutex;
 use sheaf_coordinator::{JobTree, Proxy};
 use sheaf_core::message::Renew;
 use sheaf_core::message::job::{PingRanks, Stale, TakeCensus};
+use sheaf_core::message::rank::TakeFingerprint;
 use sheaf_core::plan::Census;
 use sheaf_core::strands::StrandTotals;
-use sheaf_core::{AttemptId, ByteRange, NodeId};
+use sheaf_core::{AttemptId, ByteRange, NodeId, RunId};
 use sheaf_net::{Incoming, JoinHandle, Link};
 
 use super::neighbour::{Neighbour, or_wait_forever};
@@ -72,7 +73,7 @@ impl Leader {
     async fn count(&self, request: TakeCensus) -> Result<Census, Stale> {
         let (position, below) =
             self.state.read(|state| (state.position.clone(), state.leaders_below()));
-        let (_, node) = position.and_then(Result::ok).ok_or(Stale)?;
+        let (run, node) = position.and_then(Result::ok).ok_or(Stale)?;
         let (request, total) = (Arc::new(request), Mutex::new(Census::default()));
         let ask = async |leader: &Neighbour| {
             let census = leader.call(&*request).await.unwrap_or(Err(Stale))?;
@@ -82,7 +83,7 @@ impl Leader {
         // Which ranks are waiting may change although their lists do not, so this is never kept.
         let crew = self.state.read(LeaderState::crew);
         self.context.host.spread_over(&crew.cores_to_lend(&self.context.cluster));
-        let own = self.count_own(node, request.clone());
+        let own = self.count_own(run, node, request.clone());
         try_join_all(below.iter().map(ask)).await?;
         let (own, mut total) = (own.await, total.into_inner());
         total.merge(own.census.clone());
@@ -99,13 +100,24 @@ impl Leader {
     }
 
     /// Starts to count this node's pieces, unless they and the cells have lately been counted.
-    fn count_own(&self, node: NodeId, request: Arc<TakeCensus>) -> JoinHandle<Arc<NodeCensus>> {
-        let (lists, known) = self.state.read(|state| (state.lists.clone(), state.censuses.clone()));
+    fn count_own(
+        &self,
+        run: RunId,
+        node: NodeId,
+        request: Arc<TakeCensus>,
+    ) -> JoinHandle<Arc<NodeCensus>> {
+        let (lists, known, links, attempt) = self.state.read(|state| {
+            let attempt = AttemptId { run, call: state.protocol.call() };
+            (state.lists.clone(), state.censuses.clone(), state.ranks.clone(), attempt)
+        });
         let stripe = self.context.cluster.stripe;
-        let host = self.context.host.clone();
         self.context.host.task(async move {
-            let parts = lists.fingerprinting(request.key).into_iter();
-            join_all(parts.map(|part| host.task(async move { part() }))).await;
+            // The census itself takes the fingerprint of a rank that gives none.
+            let ask = async |rank| {
+                let taken = links.get(&rank)?.call(&TakeFingerprint(attempt, request.key)).await;
+                taken.ok()?.map(|fingerprint| lists.note_fingerprint(rank, fingerprint))
+            };
+            join_all(lists.unfingerprinted().into_iter().map(ask)).await;
             let version = lists.version();
             match known.into_iter().find(|old| old.version == version && old.request == request) {
                 Some(known) => known,

@@ -12,6 +12,9 @@ use futures::TryFutureExt;
 use futures::future::try_join_all;
 use sheaf_aggregator::{Coat, LocalNode};
 use sheaf_coordinator::Context;
+use sheaf_core::codec::decode;
+use sheaf_core::extents::Packed;
+use sheaf_core::listing::NodeLists;
 use sheaf_core::memory::NoMemory;
 use sheaf_core::message::aggregator::TaskResult;
 use sheaf_core::message::job::{Describe, List, Listed, PingRanks, Stale};
@@ -31,6 +34,8 @@ use crate::permits::{PermitHolder, TransferPermits};
 
 /// The most pieces that one listing has, however many are asked for.
 const MAX_LISTED: u32 = 1 << 16;
+/// After a batch of so many bytes, the next ones are checked on the cores of all ranks.
+const LONG_BATCH: usize = 32 << 10;
 
 impl Leader {
     pub(super) fn exchange_service(self: &Arc<Self>) -> Service {
@@ -66,15 +71,22 @@ impl Leader {
         self: Arc<Self>,
         Incoming { request, link, .. }: Incoming<Describe>,
     ) -> Result<(), NoMemory> {
+        if request.extents.len() >= LONG_BATCH {
+            self.context.host.spread_over_borrowed();
+        }
+        let Ok(batch) = decode::<Packed>(&request.extents) else {
+            link.close();
+            return Ok(());
+        };
         // The batch has arrived in the headroom, and may stay only if it leaves as much again.
-        let room = ensure_room(request.extents.footprint());
+        let room = ensure_room(batch.footprint());
         self.state.update(|state| {
             let Some((rank, _)) = state.ranks.iter().find(|(_, known)| **known == link) else {
                 return;
             };
             if room.is_err() {
                 state.lists.forget(*rank);
-            } else if !state.lists.describe(*rank, request.first, request.extents) {
+            } else if !state.lists.describe(*rank, request.first, batch) {
                 link.close();
             }
         });
@@ -147,6 +159,16 @@ impl LocalNode for Leader {
 
     async fn give(&self, share: Share, bytes: Bytes) -> Result<(), NotMoved> {
         self.give_share(&share, bytes).await
+    }
+
+    async fn deal(
+        &self,
+        attempt: AttemptId,
+        lists: &NodeLists,
+        start: u64,
+        sheet: Bytes,
+    ) -> Result<(), NotMoved> {
+        self.deal_sheet(attempt, lists, start, sheet).await
     }
 
     fn slot(&self, length: usize, shared: usize) -> Result<Buffer, NoMemory> {

@@ -12,14 +12,16 @@ use futures::channel::oneshot;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
+use sheaf_core::listing::NodeLists;
 use sheaf_core::memory::most_in_packet;
 use sheaf_core::message::Request;
 use sheaf_core::message::job::Stale;
 use sheaf_core::message::share::{
-    CopyResult, CopyShared, Direction, GivePacket, NotMoved, RankPlaces, Share, TakePacket,
+    CopyResult, CopyShared, CopySheet, Direction, GivePacket, NotMoved, RankPlaces, RankRanges,
+    Share, TakePacket,
 };
 use sheaf_core::window::Parcel;
-use sheaf_core::{AttemptId, Rank};
+use sheaf_core::{AttemptId, ByteRange, Rank, sheets};
 use sheaf_net::{Buffer, InjectedBug, Link};
 
 use super::painter::not_moved;
@@ -58,14 +60,48 @@ impl Leader {
             return Ok(());
         }
         let give = async |packet: Parcel| {
-            let mut packed = self.memory.packets.buffer(packet.bytes).await?;
-            packet.gather(&bytes, &mut packed);
-            let ranges = packet.ranks[0];
-            let link = self.link_to(ranges.rank, share.attempt)?;
-            let request = GivePacket(TakePacket { attempt: share.attempt, ranges });
-            link.exchange(&request, vec![packed.freeze()]).await.map_err(not_moved)?.0
+            self.give_packet(share.attempt, packet.ranks[0], |to| packet.gather(&bytes, to)).await
         };
         try_join_all(self.packets(share).into_iter().map(give)).await.map(drop)
+    }
+
+    /// Gives the ranks that have these `lists` their bytes of a `sheet`, which begins at the offset `start`.
+    pub(super) async fn deal_sheet(
+        &self,
+        attempt: AttemptId,
+        lists: &NodeLists,
+        start: u64,
+        sheet: Bytes,
+    ) -> Result<(), NotMoved> {
+        let takers = sheets::takers(lists, ByteRange::at(start, sheet.len() as u64));
+        if let Some(slot) = self.memory.arena.name_of(&sheet) {
+            let request = |&ranges: &RankRanges| (ranges.rank, CopySheet { attempt, slot, ranges });
+            let requests = takers.iter().map(request).collect();
+            if let (_, CopyResult::Copied) = self.copy(attempt, sheet.clone(), requests).await? {
+                return Ok(());
+            }
+        }
+        let most = most_in_packet(&self.context.cluster);
+        let sheet = &sheet[..];
+        let give = |part| {
+            self.give_packet(attempt, part, move |to| sheets::pack(lists, part, sheet, start, to))
+        };
+        let parts = takers.into_iter().flat_map(|all| sheets::packets(lists, all, most));
+        try_join_all(Vec::from_iter(parts.map(give))).await.map(drop)
+    }
+
+    /// Sends a rank its `ranges`, which `pack` lays back to back once there is room for them.
+    async fn give_packet(
+        &self,
+        attempt: AttemptId,
+        ranges: RankRanges,
+        pack: impl FnOnce(&mut [u8]),
+    ) -> Result<(), NotMoved> {
+        let mut packed = self.memory.packets.buffer(ranges.bytes as usize).await?;
+        pack(&mut packed);
+        let link = self.link_to(ranges.rank, attempt)?;
+        let request = GivePacket(TakePacket { attempt, ranges });
+        link.exchange(&request, vec![packed.freeze()]).await.map_err(not_moved)?.0
     }
 
     fn packets(&self, share: &Share) -> Vec<Parcel> {
@@ -90,10 +126,21 @@ impl Leader {
         };
         let attempt = share.attempt;
         let request_for = |rank_places: &RankPlaces| {
-            let link = self.link_to(rank_places.ranges.rank, attempt)?;
-            Ok((link, CopyShared { attempt, direction, slot, rank_places: rank_places.clone() }))
+            let copy = CopyShared { attempt, direction, slot, rank_places: rank_places.clone() };
+            (rank_places.ranges.rank, copy)
         };
-        let requests = share.ranks.iter().map(request_for).collect::<Result<_, Stale>>()?;
+        self.copy(attempt, buffer, share.ranks.iter().map(request_for).collect()).await
+    }
+
+    /// Has ranks carry out `requests` that name the slot of `buffer`.
+    async fn copy<B: Send + 'static, R: Request<Reply = Result<CopyResult, NotMoved>>>(
+        &self,
+        attempt: AttemptId,
+        buffer: B,
+        requests: Vec<(Rank, R)>,
+    ) -> Result<(B, CopyResult), NotMoved> {
+        let with_link = |(rank, request)| Ok((self.link_to(rank, attempt)?, request));
+        let requests = requests.into_iter().map(with_link).collect::<Result<_, Stale>>()?;
         let (buffer, replies) = self.lend(buffer, requests).await?;
         let results = replies.into_iter().collect::<Result<Vec<_>, _>>()?;
         if results.contains(&CopyResult::Unavailable) {

@@ -15,7 +15,8 @@ use parking_lot::{Mutex, RwLock};
 use sheaf_core::message::job::{PingRanks, RollCall, SharedName, Stale};
 use sheaf_core::message::post::Pass;
 use sheaf_core::message::share::{
-    CopyResult, CopyShared, Direction, GivePacket, NotMoved, RankPlaces, TakePacket,
+    CopyResult, CopyShared, CopySheet, Direction, GivePacket, NotMoved, RankPlaces, RankRanges,
+    TakePacket,
 };
 use sheaf_core::table::Table;
 use sheaf_core::tree::Attendance;
@@ -24,6 +25,11 @@ use sheaf_net::{Answer, Budget, Host, Incoming, Router, Service, SharedMemory, S
 
 use self::batches::in_batches;
 use crate::memory::{RankMemory, Source};
+
+/// Pieces that are shorter than this on average are gathered from a sheet first, so many bytes at a time. A second
+/// copy within the core's cache costs less than pairing each with its place in memory.
+const LEAST_DIRECT: u64 = 64;
+const GATHERED: usize = 16 << 10;
 
 struct Loan {
     attempt: AttemptId,
@@ -77,6 +83,7 @@ impl Lender {
             .on(Self::paint)
             .on(Self::clear)
             .on(Self::on_copy_shared)
+            .on(Self::on_copy_sheet)
             .on(Self::ping)
             .on(Self::answer_roll_call)
             .including(other)
@@ -174,6 +181,36 @@ impl Lender {
                 }
                 Direction::Give => self.give(attempt, [ranges.range], slab.places(start, &places)),
             }?
+        }
+        Ok(CopyResult::Copied)
+    }
+
+    async fn on_copy_sheet(
+        self: Arc<Self>,
+        asked: Incoming<CopySheet>,
+    ) -> Result<CopyResult, NotMoved> {
+        let CopySheet { attempt, slot, ranges: RankRanges { range, bytes, .. } } = asked.request;
+        let Some(slab) = self.map(slot.memory) else { return Ok(CopyResult::Unavailable) };
+        self.host.step(Step::RankCopying).await;
+        let table = self.table(attempt)?;
+        let (extents, packed) = (table.extents(), table.extents().packed(range));
+        if packed.len() != u64::from(bytes) {
+            return Err(Stale.into());
+        }
+        #[allow(unsafe_code)]
+        // SAFETY: the leader has lent this slot to its ranks, for reading, until they answer.
+        let sheet = unsafe { slab.bytes(slot.indices()) };
+        if packed.len() >= LEAST_DIRECT * extents.count_within(range) as u64 {
+            let place = |piece: ByteRange| &sheet[piece.relative_to(range.start).indices()];
+            self.give(attempt, [range], extents.within(range).map(place))?;
+            return Ok(CopyResult::Copied);
+        }
+        let mut gathered = [0; GATHERED];
+        for start in (packed.start..packed.end).step_by(GATHERED) {
+            let gathered = &mut gathered[..GATHERED.min((packed.end - start) as usize)];
+            let part = extents.unpack(ByteRange::at(start, gathered.len() as u64));
+            extents.gather(part, sheet, range.start, gathered);
+            self.give(attempt, [part], [&*gathered])?;
         }
         Ok(CopyResult::Copied)
     }

@@ -13,9 +13,12 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use sheaf_aggregator::Overlap;
+use sheaf_core::fingerprint::Fingerprint;
 use sheaf_core::image::{Blob, Entry};
 use sheaf_core::message::aggregator::{AggregatorError, TaskResult};
-use sheaf_core::message::rank::{RunStrand, StrandBytes, StrandProgress, StrandWork};
+use sheaf_core::message::rank::{
+    RunStrand, StrandBytes, StrandProgress, StrandWork, TakeFingerprint,
+};
 use sheaf_core::strands::{Room, servers_checksum};
 use sheaf_core::table::Table;
 use sheaf_core::{ByteRange, Cluster, ObjectId};
@@ -89,7 +92,29 @@ impl Worker {
     }
 
     pub fn service(self: &Arc<Self>) -> Service {
-        Router::new(self.clone()).on(Self::on_run_strand).on(Self::on_progress).build()
+        Router::new(self.clone())
+            .on(Self::on_run_strand)
+            .on(Self::on_progress)
+            .on(Self::on_take_fingerprint)
+            .build()
+    }
+
+    async fn on_take_fingerprint(
+        self: Arc<Self>,
+        Incoming { request: TakeFingerprint(attempt, key), .. }: Incoming<TakeFingerprint>,
+    ) -> Option<Fingerprint> {
+        /// Between so many ranges, the rank answers its leader.
+        const AT_ONCE: usize = 1 << 20;
+        let table = self.lender.table(attempt).ok()?;
+        let (extents, mut start) = (table.extents(), 0);
+        let mut all = key.fingerprint([]);
+        while start < extents.bytes() {
+            let end = extents.end_of_ranges(start, AT_ONCE);
+            let part = key.fingerprint(extents.within(extents.unpack(ByteRange::new(start, end))));
+            (all, start) = (Fingerprint::of_all([all, part])?, end);
+            tokio::task::yield_now().await;
+        }
+        Some(all)
     }
 
     async fn on_run_strand(self: Arc<Self>, asked: Incoming<RunStrand>) -> TaskResult {

@@ -80,12 +80,7 @@ impl CachedWindow {
         let mut output = Output { ready: if has_no_hole { window.len() } else { 0 }, window };
         for (part, span) in reads {
             let chunks = reader.read_entry(&part.entry, *span, None).await?;
-            let bytes =
-                <[_; 1]>::try_from(chunks).map_or_else(|all| all.concat().into(), |[one]| one);
-            part.for_each_copy(wanted, wanted, |length, from, to| {
-                let from = ByteRange::at(from - span.start, length);
-                output.claim(ByteRange::at(to, length)).copy_from_slice(&bytes[from.indices()]);
-            });
+            part.copy_out((span.start, &chunks), wanted, wanted, &mut output);
         }
         output.window[output.ready..].fill(0);
         Ok(())

@@ -5,7 +5,7 @@
 //! An index that fits its share of the memory, as nearly all do, is one stretch.
 //!
 //! Every stretch is charged to one of two budgets for as long as it lives. Only `loading` is waited
-//! for, and nobody may ask for a stretch while holding another, so readers cannot deadlock.
+//! for, and nobody may wait for a stretch while holding another, so readers cannot deadlock.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -13,16 +13,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
+use sheaf_core::band::Band;
 use sheaf_core::extents::Packer;
 use sheaf_core::image::{Blob, Entry, FileSpan, Manifest, Segment};
 use sheaf_core::{ByteRange, MAX_FILE_SIZE, ObjectId, SheafError};
 use sheaf_net::{Budget, Permit};
 
+use crate::excerpt::TooLong;
 use crate::recently_used::RecentlyUsed;
 use crate::{Excerpt, SegmentReader};
 
 /// While it is decoded, an index is in memory this many times.
 const COPIES_WHILE_LOADING: usize = 3;
+/// A long index grows by about this part when it is decoded.
+const GROWTH: u64 = 3;
 /// More indexes than are ever being read at once.
 const MAX_TURNS: usize = 256;
 
@@ -63,6 +67,7 @@ pub struct Indexes {
     hull: ByteRange,
     /// The bytes of one stretch, unless a reader needs more at once. There is room for two
     /// stretches of every segment that meets one offset, since windows are read side by side.
+    /// One is enough if all indexes fit whole.
     share: usize,
     /// The most stretches to keep, however small. Those that readers have passed are of no use.
     capacity: usize,
@@ -73,6 +78,7 @@ pub struct Indexes {
     kept: Mutex<Kept>,
     /// Readers of one index take turns, so that the later ones find the stretch of the first.
     turns: RecentlyUsed<Arc<Turns>>,
+    _borrowed: Option<Permit>,
 }
 
 /// The readers of one index.
@@ -90,15 +96,36 @@ impl Indexes {
         let capacity = 2 * manifest.most_at_one_offset(|_| 1) as usize + 1;
         let loading = memory / 3;
         let keeping = memory - loading;
+        let lengths =
+            || manifest.bands().flat_map(Band::members).map(|it| it.segment.index.length());
+        let for_each = keeping / lengths().count().max(1);
+        let all_fit = lengths().max().is_some_and(|it| it + it / GROWTH <= for_each as u64);
         Self {
             hull: hull.unwrap_or_default(),
-            share: keeping / capacity,
+            share: (keeping / capacity).max(if all_fit { for_each } else { 0 }),
             capacity,
             loading: Budget::new(loading),
             keeping: Budget::new(keeping),
             kept: Mutex::default(),
             turns: RecentlyUsed::new(MAX_TURNS),
+            _borrowed: None,
         }
+    }
+
+    /// Begins anew with most of `spare` as well, if that is free and some index is long.
+    pub fn borrow(&mut self, manifest: &Manifest, spare: &Budget) {
+        let more = spare.total() - spare.total() / 8;
+        if !manifest.bands().flat_map(Band::members).all(|it| self.is_short(&it.segment))
+            && let Some(permit) = spare.try_reserve(more)
+        {
+            let memory = self.loading.total() + self.keeping.total() + more;
+            *self = Self { _borrowed: Some(permit), ..Self::new(manifest, memory) };
+        }
+    }
+
+    /// Whether all the index of `segment` is likely to be kept, once it has been read.
+    pub fn is_short(&self, segment: &Segment) -> bool {
+        segment.index.length() <= self.share as u64
     }
 
     /// A stretch of `segment` that has all of `needed`, which must lie within the image.
@@ -126,10 +153,7 @@ impl Indexes {
             return Err(error.clone());
         }
 
-        let length = segment.index.length() as usize;
-        let loading = self.loading.reserve(COPIES_WHILE_LOADING * length).await;
-        let excerpt = Excerpt::read(reader, segment, needed, self.share as u64);
-        let excerpt = excerpt.await.inspect_err(|error| {
+        let (excerpt, loading) = self.load(reader, segment, needed).await.inspect_err(|error| {
             *last_error = Some(error.clone());
             turns.failures.fetch_add(1, SeqCst);
         })?;
@@ -146,6 +170,25 @@ impl Indexes {
         let stretch = Arc::new(Stretch { range, entries, _room: room });
         self.kept.lock().insert(segment.id, stretch.clone());
         Ok(stretch)
+    }
+
+    /// An excerpt, and the room that it was read in. To reserve for all of a long index would keep the readers of
+    /// others waiting, so that is done only if a guess has been too small.
+    async fn load(
+        &self,
+        reader: &dyn SegmentReader,
+        segment: &Segment,
+        needed: ByteRange,
+    ) -> Result<(Excerpt, Permit), SheafError> {
+        let (room, length) = (self.share as u64, segment.index.length());
+        let mut most = Excerpt::likely_length(reader, segment, needed, room);
+        loop {
+            let loading = self.loading.reserve(COPIES_WHILE_LOADING * most as usize).await;
+            match Excerpt::read_at_most(reader, segment, needed, room, most).await? {
+                Ok(excerpt) => return Ok((excerpt, loading)),
+                Err(TooLong) => most = length,
+            }
+        }
     }
 
     /// The first part of `rest` in which `entries` take about one share.

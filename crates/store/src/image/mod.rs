@@ -10,7 +10,6 @@ mod indexes;
 mod runs;
 mod stored_window;
 
-use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -43,9 +42,10 @@ pub struct Image {
     indexes: Indexes,
 }
 
-/// A segment, and a range in which it counts.
+/// A segment of a band, and a range in which it counts.
 #[derive(Clone, Copy)]
 struct Slice<'a> {
+    band: &'a Band,
     segment: &'a Segment,
     range: ByteRange,
 }
@@ -68,6 +68,12 @@ impl Output<'_> {
         self.ready = self.ready.max(range.end);
         &mut self.window[range]
     }
+
+    /// The bytes in `range`, for the caller to overwrite some of.
+    fn made_ready(&mut self, range: ByteRange) -> &mut [u8] {
+        self.claim(ByteRange::at(range.end, 0));
+        &mut self.window[range.indices()]
+    }
 }
 
 impl Image {
@@ -85,6 +91,16 @@ impl Image {
         let memory = stripes * reader.stripe().max(LEAST_STRIPE);
         let indexes = Indexes::new(&manifest, memory as usize);
         Self { reader, manifest, indexes }
+    }
+
+    /// What it reads.
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// Takes most of `spare` for its indexes, if they are long and that is free. It must not have read yet.
+    pub fn borrow_for_indexes(&mut self, spare: &Budget) {
+        self.indexes.borrow(&self.manifest, spare);
     }
 
     /// How many layers it has. If it has fills, those count as the last.
@@ -276,23 +292,29 @@ impl Image {
     ) -> Result<(), SheafError> {
         self.paint_fills(target, wanted, layout);
         let mut fetching = FuturesOrdered::new();
-        let mut apply = |(part, mut chunks): (EntryRange, Chunks)| {
-            part.for_each_copy(wanted, layout, |length, from, to| {
-                chunks.copy(from, target.claim(ByteRange::at(to, length)));
-            });
+        let mut apply = |(part, fetched): (EntryRange, Chunks)| {
+            part.copy_out((fetched.start, &fetched.chunks), wanted, layout, target);
         };
         let layers = self.manifest.layers.iter().rev();
         let mut slices: Slices<'_> = Box::new(layers.flat_map(|it| slices_meeting(it, wanted)));
         while let batch @ [_, ..] = &Vec::from_iter(slices.by_ref().take(AT_ONCE))[..] {
             // Fetches hold memory, so they are kept moving through every wait.
-            meanwhile(self.open_indexes(batch), &mut fetching, &mut apply).await??;
-            for &slice in batch {
-                let stretch = meanwhile(self.stretch(slice), &mut fetching, &mut apply).await??;
-                for part in stretch.entries_within(slice.range) {
-                    let Some(span) = part.span(wanted) else { continue };
-                    let room = memory.reserve(self.room_for(&part, span));
-                    let permit = meanwhile(room, &mut fetching, &mut apply).await?;
-                    fetching.push_back(self.fetch(part, span, permit));
+            let mut short = batch.to_vec();
+            short.retain(|slice| self.indexes.is_short(slice.segment));
+            meanwhile(self.open_indexes(&short), &mut fetching, &mut apply).await??;
+            // A long index may not be kept, so each is used as it comes. Order matters only between bands.
+            for of_band in batch.chunk_by(|one, next| std::ptr::eq(one.band, next.band)) {
+                let open = |&slice| self.stretch(slice).map_ok(move |it| (it, slice.range));
+                let mut stretches = FuturesUnordered::from_iter(of_band.iter().map(open));
+                while let Some((stretch, range)) =
+                    meanwhile(stretches.try_next(), &mut fetching, &mut apply).await??
+                {
+                    for part in stretch.entries_within(range) {
+                        let Some(span) = part.span(wanted) else { continue };
+                        let room = memory.reserve(self.room_for(&part, span));
+                        let permit = meanwhile(room, &mut fetching, &mut apply).await?;
+                        fetching.push_back(self.fetch(part, span, permit));
+                    }
                 }
             }
         }
@@ -321,7 +343,7 @@ impl Image {
         permit: Permit,
     ) -> Result<(EntryRange, Chunks), SheafError> {
         let chunks = self.reader.read_entry(&part.entry, span, None).await?;
-        Ok((part, Chunks { chunks: chunks.into(), start: span.start, _permit: permit }))
+        Ok((part, Chunks { chunks, start: span.start, _permit: permit }))
     }
 }
 
@@ -364,7 +386,7 @@ fn first_slice(layer: &[Band], range: ByteRange) -> Option<Slice<'_>> {
 /// The slices of `band` in `range`, which is a part of one of its ranges.
 fn slices_of(band: &Band, range: ByteRange) -> impl Iterator<Item = Slice<'_>> {
     band.members().filter_map(move |member| {
-        Some(Slice { segment: &member.segment, range: member.segment.hull.intersect(range)? })
+        Some(Slice { band, segment: &member.segment, range: member.segment.hull.intersect(range)? })
     })
 }
 
@@ -387,24 +409,34 @@ impl EntryRange {
             .map(|(range, from, to)| (range.len(), from, to))
     }
 
-    /// Gives `copy` what [`Self::copies`] does, in less time for each.
-    fn for_each_copy(
+    /// Copies the `wanted` bytes to `target`, out of `chunks` that have the entry's data from `start` on.
+    fn copy_out(
         &self,
+        (mut start, chunks): (u64, &[Bytes]),
         wanted: &Extents,
         layout: &Extents,
-        mut copy: impl FnMut(u64, u64, u64),
+        target: &mut Output<'_>,
     ) {
-        if !self.is_finer_than(wanted) {
-            return self
-                .copies(wanted, layout)
-                .for_each(|(length, from, to)| copy(length, from, to));
-        }
-        let placed = overlay(wanted.packed_within(self.range), layout.packed_within(self.range));
-        for (within, _, to) in placed {
-            let stored = self.entry.extents.packed_within(within);
-            stored.for_each(|(range, from)| {
-                copy(range.len(), from, to + (range.start - within.start))
-            });
+        let extents = &self.entry.extents;
+        for chunk in chunks {
+            let span = ByteRange::at(start, chunk.len() as u64);
+            start = span.end;
+            let Some(span) = span.intersect(ByteRange::at(0, extents.bytes())) else { continue };
+            let Some(range) = extents.unpack(span).intersect(self.range) else { continue };
+            let part = Self { entry: self.entry.clone(), range };
+            let from = |position: u64| &chunk[(position - span.start) as usize..];
+            if !part.is_finer_than(wanted) {
+                for (length, position, to) in part.copies(wanted, layout) {
+                    let bytes = &from(position)[..length as usize];
+                    target.claim(ByteRange::at(to, length)).copy_from_slice(bytes);
+                }
+                continue;
+            }
+            for (within, _, to) in overlay(wanted.packed_within(range), layout.packed_within(range))
+            {
+                let place = target.made_ready(ByteRange::at(to, within.len()));
+                extents.spread(within, from(extents.position_of(within.start)), place);
+            }
         }
     }
 
@@ -412,10 +444,7 @@ impl EntryRange {
     fn is_finer_than(&self, wanted: &Extents) -> bool {
         /// Seeking takes about as long as reading this many extents.
         const EXTENTS_A_SEEK: usize = 64;
-        let count = |extents: &Extents| {
-            let packed = extents.packed(self.range);
-            1 + extents.number_at(packed.end) - extents.number_at(packed.start)
-        };
+        let count = |extents: &Extents| 1 + extents.count_within(self.range);
         self.entry.extents.count() > EXTENTS_A_SEEK
             && count(&self.entry.extents) > EXTENTS_A_SEEK * count(wanted)
     }
@@ -463,28 +492,10 @@ fn overlay(
     })
 }
 
-/// Consecutive bytes of a blob, to be copied out front to back.
+/// Consecutive bytes of a blob.
 struct Chunks {
-    chunks: VecDeque<Bytes>,
+    chunks: Vec<Bytes>,
     /// Where in the blob the first chunk starts.
     start: u64,
     _permit: Permit,
-}
-
-impl Chunks {
-    #[inline]
-    fn copy(&mut self, mut from: u64, mut into: &mut [u8]) {
-        while !into.is_empty() {
-            let chunk = &self.chunks[0];
-            let rest = chunk.get((from - self.start) as usize..).unwrap_or_default();
-            if rest.is_empty() {
-                self.start += chunk.len() as u64;
-                self.chunks.pop_front();
-                continue;
-            }
-            let (now, later) = into.split_at_mut(rest.len().min(into.len()));
-            now.copy_from_slice(&rest[..now.len()]);
-            (from, into) = (from + now.len() as u64, later);
-        }
-    }
 }
