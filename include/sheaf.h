@@ -8,6 +8,8 @@
  * installs no signal handler, and prints nothing on standard output. Its functions may be called
  * from exit handlers and from destructors, those of thread-local objects included. If a signal has
  * interrupted a save or a load, another on that job is SHEAF_INVALID at once, as is sheaf_leave.
+ *
+ * A buffer, or an array's data, may be on a CUDA device. See docs/gpu.md.
  */
 #ifndef SHEAF_H
 #define SHEAF_H

@@ -143,6 +143,8 @@ module sheaf
     character(kind=c_char, len=:), allocatable :: array, name
     integer :: type = 0, count = 0
     integer(c_int8_t), allocatable :: bytes(:)
+    ! In place of the bytes of a value that is on a GPU, which the library then refuses.
+    type(c_ptr) :: on_gpu = c_null_ptr
   end type
 
   ! The variables of a checkpoint, and this rank's block of each.
@@ -434,6 +436,17 @@ module sheaf
       type(c_ptr), value :: place
     end function
 
+    integer(c_int) function c_reach(found) bind(c, name="sheaf_fortran_reach")
+      import
+      type(cells), intent(in) :: found
+    end function
+
+    integer(c_int) function c_refuse(job, why) bind(c, name="sheaf_fortran_refuse")
+      import
+      type(c_ptr), value :: job
+      character(kind=c_char), intent(in) :: why(*)
+    end function
+
     subroutine c_pack(from, packed, bytes) bind(c, name="sheaf_fortran_pack")
       import
       type(cells) :: from
@@ -681,7 +694,8 @@ contains
     type(cells) :: found
     integer(c_int8_t), allocatable, target :: packed(:)
     type(c_ptr) :: bytes
-    call find_buffer(buffer, pieces, found, packed, bytes)
+    call find_buffer(job, buffer, pieces, found, packed, bytes, status)
+    if (status /= SHEAF_OK) return
     if (allocated(packed)) call c_pack(found, bytes, size(packed, kind=c_size_t))
     status = c_write_all(job%handle, c_text(file), number_in(checkpoint), file_size, pieces, &
       size(pieces, kind=c_size_t), bytes)
@@ -720,7 +734,8 @@ contains
     type(c_ptr) :: bytes
     integer(c_int64_t) :: number
     number = number_in(checkpoint)
-    call find_buffer(buffer, pieces, found, packed, bytes)
+    call find_buffer(job, buffer, pieces, found, packed, bytes, status)
+    if (status /= SHEAF_OK) return
     status = read(job%handle, c_text(file), number, pieces, size(pieces, kind=c_size_t), bytes)
     ! A resume that finds no checkpoint succeeds, and has read nothing.
     if (allocated(packed) .and. status == SHEAF_OK .and. number /= 0) then
@@ -730,17 +745,25 @@ contains
   end subroutine
 
   ! Gives the address of the pieces' `bytes`: that of `buffer`, or of `packed` if `buffer` has gaps.
-  recursive subroutine find_buffer(buffer, pieces, found, packed, bytes)
+  ! Any `status` but SHEAF_OK is that of the call, which has then failed on all ranks.
+  recursive subroutine find_buffer(job, buffer, pieces, found, packed, bytes, status)
+    type(sheaf_job), intent(in) :: job
     type(*), target :: buffer(..)
     type(sheaf_piece), intent(in) :: pieces(:)
     type(cells), intent(out) :: found
     integer(c_int8_t), allocatable, intent(out), target :: packed(:)
     type(c_ptr), intent(out) :: bytes
+    integer, intent(out) :: status
     logical :: has_no_gaps
     integer :: failure
+    status = SHEAF_OK
     call locate(buffer, found, has_no_gaps)
     bytes = transfer(found%first, bytes)
     if (has_no_gaps) return
+    if (c_reach(found) == 0) then
+      status = c_refuse(job%handle, c_text("its buffer is on a GPU, and so must have no gaps"))
+      return
+    end if
     ! Without a buffer the call fails on all ranks.
     bytes = c_null_ptr
     if (sum(pieces%length) <= 0 .or. sum(pieces%length) > packed_bytes(found)) return
@@ -1024,7 +1047,9 @@ contains
     new%type = type
     call locate(value, found)
     new%count = int(product(found%extents(:found%axes)))
-    if (new%count > 0) then
+    if (c_reach(found) == 0) then
+      new%on_gpu = transfer(found%first, new%on_gpu)
+    else if (new%count > 0) then
       allocate(new%bytes(packed_bytes(found)))
       call c_pack(found, c_loc(new%bytes), packed_bytes(found))
     end if
@@ -1176,6 +1201,11 @@ contains
     if (allocated(listed%refusal)) return
     own = cells_of(listed)
     if (packed_bytes(own) == 0) return
+    if (c_reach(own) == 0) then
+      call refuse(listed, "is on a GPU, from which Sheaf makes no copy. Name it in the call with sheaf_lend, " // &
+        "and make a logical one logical(c_bool)")
+      return
+    end if
     listed%copy = c_reserve(this%job, packed_bytes(own))
     if (.not. c_associated(listed%copy)) then
       listed%array%type = -SHEAF_NO_MEMORY
@@ -1227,6 +1257,10 @@ contains
     listed%array = given%array
     if (.not. c_associated(listed%copy)) return
     own = cells_of(listed)
+    if (c_reach(own) == 0) then
+      call fail(this, "its array " // trim(given%name) // " is on a GPU in a later run of add_fields")
+      return
+    end if
     listed%was_reset = c_unpack(own, listed%copy, packed_bytes(own)) /= 0
   end subroutine
 
@@ -1361,7 +1395,8 @@ contains
       associate (from => layout%attributes(at), to => lists%attributes(at))
         to = c_attribute(name=c_loc(from%name), type=from%type, count=from%count)
         if (len(from%array) > 0) to%array = c_loc(from%array)
-        if (from%count > 0) to%value = c_loc(from%bytes)
+        to%value = from%on_gpu
+        if (allocated(from%bytes)) to%value = c_loc(from%bytes)
       end associate
     end do
     metadata%attributes = c_loc(lists%attributes)

@@ -36,6 +36,9 @@ impl UserBuffer {
         let fits = element.layout.size().checked_mul(count as u64).is_some();
         Class::COUNT.unless(fits, "a buffer is larger than any memory")?;
         let layout = element.times(count).shift(address as i64);
+        let is_on_gpu = |position| sheaf::is_on_device(layout.run_at(position).0 as usize);
+        let is_on_host = layout.size() == 0 || !(is_on_gpu(0) || is_on_gpu(layout.size() - 1));
+        Class::ARGUMENT.unless(is_on_host, "a buffer is on a GPU; copy it to the host first")?;
         if to == Representation::Native {
             return Ok(Self { layout, converted: None });
         }

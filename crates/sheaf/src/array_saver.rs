@@ -67,7 +67,7 @@ impl ArraySaver {
         metadata: &Metadata,
     ) -> Outcome {
         // SAFETY: the caller keeps the regions valid.
-        let own = match unsafe { blocks.inventory(self.rank, metadata) } {
+        let own = match unsafe { blocks.inventory(self.rank, self.ranks, metadata) } {
             Ok(own) => own,
             Err(error) => return member.refuse(error).await,
         };
@@ -168,7 +168,8 @@ impl Save<'_> {
         let declaration = &self.saver.declare(inventory);
         let arguments = CallArguments::SaveArrays { file, number, declaration, arrays };
         // SAFETY: the rows lie within the regions, and a save never writes to them.
-        let report = unsafe { call_with_rows(self.member, arguments, rows).await }?;
+        let report =
+            unsafe { call_with_rows(self.member, arguments, rows, &self.blocks.devices).await }?;
         if report.saved_by.is_some() {
             return Ok(Reply::Saved(Box::new(report)));
         }

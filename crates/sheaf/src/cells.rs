@@ -57,7 +57,7 @@ impl Iterator for Rows<'_> {
 }
 
 impl Cells {
-    fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.width == 0 || self.extents[..self.axes].contains(&0)
     }
 

@@ -27,6 +27,7 @@ mod blocks;
 mod cells;
 mod connect;
 mod copies;
+mod device;
 pub mod drafts;
 mod exiting;
 mod ffi;
@@ -54,6 +55,8 @@ mod worker;
 pub use arguments::CallArguments;
 pub use background::{Buffers, Saving};
 pub use blocks::{ensure_room_for_blocks, new_map};
+#[doc(hidden)]
+pub use device::{is_on_device, is_on_host, make_ready_for_host};
 pub use job::Job;
 #[doc(hidden)]
 pub use launcher::{SrunProgram, note_of_outer_launchers};

@@ -1,7 +1,7 @@
 //! What the Fortran module cannot do in Fortran. `include/sheaf.h` does not declare these, and
 //! `bindings/fortran/sheaf.f90` is their only caller.
 //!
-//! Only `sheaf_fortran_fail` changes what `sheaf_last_error` gives.
+//! Only `sheaf_fortran_fail` and `sheaf_fortran_refuse` change what `sheaf_last_error` gives.
 
 use std::ffi::{c_char, c_int, c_void};
 use std::ptr;
@@ -12,10 +12,11 @@ use sheaf_core::{SheafError, Status};
 use sheaf_export::c_function;
 use sheaf_net::{ensure_room, is_static};
 
-use super::convert::{guarded, text};
+use super::convert::{exclusive, guarded, text, the_job};
 use crate::Job;
 use crate::cells::{Cells, MOST_AXES, find_sharing};
 use crate::copies::{Deliver, Delivery};
+use crate::device::make_ready_for_host;
 use crate::unwind::catch_panic;
 
 /// The start of a `CFI_cdesc_t`. The standard leaves the rest of it to each compiler.
@@ -80,6 +81,21 @@ unsafe extern "C" fn sheaf_fortran_locate(
 #[c_function(on_panic = 0)]
 extern "C" fn sheaf_fortran_is_static(address: usize) -> c_int {
     is_static(address).into()
+}
+
+/// Gives 1 if `cells` can now be packed and unpacked, which those on a device cannot.
+#[c_function(on_panic = 0)]
+extern "C" fn sheaf_fortran_reach(cells: &Cells) -> c_int {
+    (cells.is_empty() || make_ready_for_host(cells.first)).into()
+}
+
+/// Takes part in a collective call, and makes it fail on all ranks.
+#[c_function]
+unsafe extern "C" fn sheaf_fortran_refuse(job: *mut Job, why: *const c_char) -> c_int {
+    // SAFETY: the module gives a job from `sheaf_join`, if anything, and a terminated string.
+    unsafe {
+        exclusive(job, || the_job(job)?.refuse(text(why, "error").unwrap_or_default()).map(drop))
+    }
 }
 
 /// Copies the first `bytes` of `cells` to `packed`.

@@ -26,9 +26,10 @@ use sheaf_net::os::Runtime;
 use crate::array_saver::ArraySaver;
 use crate::background::Background;
 use crate::connect::{connect, connect_to_refuse};
-use crate::copies::Delivery;
+use crate::copies::{Copies, Delivery};
+use crate::device::Devices;
 use crate::exiting::{block_on, on_a_live_thread};
-use crate::memory::{Borrowed, Region, Source};
+use crate::memory::Region;
 use crate::pace::Pace;
 use crate::voter::Voter;
 use crate::{CallArguments, Member, Settings};
@@ -38,6 +39,8 @@ use crate::{CallArguments, Member, Settings};
 pub struct Job {
     // These are dropped in this order, and each needs those after it.
     pub(crate) background: Background,
+    /// The snapshot of what has found no room on its device.
+    off_device: Copies,
     voter: Voter,
     member: Arc<Mutex<Member>>,
     runtime: Arc<Runtime>,
@@ -94,6 +97,7 @@ impl Job {
         member.record_calls(settings.size);
         Ok(Self {
             background: Background::default(),
+            off_device: Copies::default(),
             voter: member.voter(),
             member: Arc::new(Mutex::new(member)),
             runtime: Arc::new(runtime),
@@ -201,9 +205,13 @@ impl Job {
         length: usize,
     ) -> Outcome {
         let buffer = Region::new(start, length);
+        let devices = match Devices::of_buffer(buffer, pieces) {
+            Ok(devices) => devices,
+            Err(error) => return self.refuse_with(error),
+        };
         // SAFETY: `call_with_buffer` has the same requirements as this function.
         self.run(async |member| unsafe {
-            call_with_buffer(member, arguments, pieces, buffer, |memory| memory).await
+            call_with_buffer(member, arguments, pieces, buffer, &devices).await
         })
     }
 
@@ -243,12 +251,12 @@ impl Job {
 
 /// # Safety
 /// As for [`Job::call`].
-async unsafe fn call_with_buffer<S: Source + 'static>(
+async unsafe fn call_with_buffer(
     member: &mut Member,
     arguments: CallArguments<'_>,
     pieces: &[Piece],
     Region { start, length }: Region,
-    source: impl FnOnce(Borrowed) -> S,
+    devices: &Devices,
 ) -> Outcome {
     let needed = pieces.iter().fold(0u64, |sum, piece| sum.saturating_add(piece.length));
     // An absurd length is refused by the table, which can name the piece.
@@ -256,5 +264,5 @@ async unsafe fn call_with_buffer<S: Source + 'static>(
         let why = format!("its pieces have {needed} bytes, but its buffer has {length}");
         return member.refuse(Status::Invalid.because(why)).await;
     }
-    member.call_on(arguments, Layout::Pieces(pieces), Arc::new(source(Borrowed { start }))).await
+    member.call_on(arguments, Layout::Pieces(pieces), devices.source(start)).await
 }
