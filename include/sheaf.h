@@ -9,7 +9,7 @@
  * from exit handlers and from destructors, those of thread-local objects included. If a signal has
  * interrupted a save or a load, another on that job is SHEAF_INVALID at once, as is sheaf_leave.
  *
- * A buffer, or an array's data, may be on a CUDA device. See docs/gpu.md.
+ * All memory must be the host's. A list, a buffer or an array on a CUDA device is SHEAF_INVALID.
  */
 #ifndef SHEAF_H
 #define SHEAF_H

@@ -43,14 +43,13 @@ parser.add_argument("--restart-ranks", type=int, default=6)
 parser.add_argument("--layers", type=int, default=6)
 parser.add_argument("--width", type=int, default=2048, help="at 2048, a layer has 0.6 GB")
 parser.add_argument("--rounds", type=int, default=3)
-parser.add_argument("--device", choices=["cpu", "cuda"], default="cpu", help="with cuda, all ranks share the first GPU")
 parser.add_argument("--phase", choices=["save", "restart"], help=argparse.SUPPRESS)
 options = parser.parse_args()
 times: dict[str, list[float]] = defaultdict(list)
 
 
 def made_state() -> dict[str, Any]:
-    width, mesh = options.width, init_device_mesh(options.device, (dist.get_world_size(),))
+    width, mesh = options.width, init_device_mesh("cpu", (dist.get_world_size(),))
     shapes = [(width, width)] * 4 + [(width * 11 // 4, width)] * 3 + [(width,)] * 2
 
     def made(name: str, shape: tuple[int, ...]) -> torch.Tensor:
@@ -66,17 +65,10 @@ def shards(state: dict[str, Any]) -> list[torch.Tensor]:
     return [shard for value in state.values() for shard in (shards(value) if isinstance(value, dict) else [value.to_local()])]
 
 
-def wait_for_device() -> None:
-    if options.device == "cuda":
-        torch.cuda.current_stream().synchronize()
-
-
 def timed(name: str, call: Callable[[], Any]) -> Any:
-    wait_for_device()
     dist.barrier()
     began = time.perf_counter()
     result = call()
-    wait_for_device()
     seconds = torch.tensor(time.perf_counter() - began)
     dist.all_reduce(seconds, dist.ReduceOp.MAX, group=TIMING)
     times[name].append(seconds.item())
@@ -95,8 +87,7 @@ def saves(job: sheaf.Job, state: dict[str, Any]) -> None:
         return Path(path)
 
     # Pinned memory needs a GPU. The stager keeps its copies from one save to the next, as Sheaf does.
-    pins = options.device == "cuda"
-    plain = StagingOptions(use_pinned_memory=pins, use_shared_memory=pins, use_async_staging=False, use_non_blocking_copy=False)
+    plain = StagingOptions(use_pinned_memory=False, use_shared_memory=False, use_async_staging=False, use_non_blocking_copy=False)
     stagings = {"default": {}, "stager": {"async_stager": DefaultStager(plain)}}
     for turn in range(options.rounds):
         timed("save sheaf", partial(sheaf.torch.save, job, "state", 2 * turn + 1, state))
@@ -130,7 +121,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory(dir=options.folder) as folder:
         for phase, ranks in ("save", options.ranks), ("restart", options.restart_ranks):
             launch = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1", f"--nproc-per-node={ranks}"]
-            sizes = [f"--{name}={getattr(options, name)}" for name in ("layers", "width", "rounds", "device")]
+            sizes = [f"--{name}={getattr(options, name)}" for name in ("layers", "width", "rounds")]
             # dcp stages with PyTorch's threads, of which torchrun would allow one.
             threads = str(max(1, len(os.sched_getaffinity(0)) // ranks))
             settings = {"SHEAF_STORE": folder, "SHEAF_INTERFACE": "lo", "GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": threads}
@@ -147,8 +138,6 @@ if options.phase is None:
     main()
 else:
     warnings.simplefilter("ignore")
-    if options.device == "cuda":
-        torch.cuda.set_device(0)
     dist.init_process_group("gloo")
     # dcp uses the default group while it saves in the background.
     TIMING = dist.new_group()

@@ -761,7 +761,7 @@ contains
     bytes = transfer(found%first, bytes)
     if (has_no_gaps) return
     if (c_reach(found) == 0) then
-      status = c_refuse(job%handle, c_text("its buffer is on a GPU, and so must have no gaps"))
+      status = c_refuse(job%handle, c_text("its buffer is on a GPU; copy it to the host first"))
       return
     end if
     ! Without a buffer the call fails on all ranks.
@@ -1202,8 +1202,7 @@ contains
     own = cells_of(listed)
     if (packed_bytes(own) == 0) return
     if (c_reach(own) == 0) then
-      call refuse(listed, "is on a GPU, from which Sheaf makes no copy. Name it in the call with sheaf_lend, " // &
-        "and make a logical one logical(c_bool)")
+      call refuse(listed, "is on a GPU; copy it to the host first")
       return
     end if
     listed%copy = c_reserve(this%job, packed_bytes(own))

@@ -12,6 +12,6 @@ class OnGpu(Rig):
 
     def test_it_is_refused_and_managed_memory_is_not(self):
         self.succeeds("cc", "-shared", "-fPIC", "-Wl,-soname,libcuda.so.1", GPU / "stand_in.c", "-o", "libcuda.so.1")
-        self.compile("mpicc.mpich", "on_gpu.c", f"-I{GPU}", GPU / "model.c", "./libcuda.so.1", f"-Wl,-rpath,{self.dir}")
+        self.compile("mpicc.mpich", "on_gpu.c", f"-I{GPU}", "./libcuda.so.1", f"-Wl,-rpath,{self.dir}")
         self.job("mpich", 2, "./client", "sheaf:state")
         self.assertEqual(self.export("state").read_bytes(), b"on host\0" * 2)

@@ -7,10 +7,9 @@ from typing import Any, NamedTuple, TypeAlias
 import numpy as np
 
 from . import _native
-from ._device import OnDevice
 from ._map import Map, native_mapping
 from ._metadata import Attrs, PlainMetadata, plain_attrs, plain_dims
-from ._staging import Cells, Order, Staged, as_array, is_contiguous
+from ._staging import Cells, Order, Staged, as_numpy
 from ._types import CHAR, dtype_of, element_of, text_length, with_fastest, without_fastest
 
 
@@ -87,7 +86,7 @@ class NativeBlock(NamedTuple):
     shape: list[int]
     part: tuple[list[int], list[int]] | None
     halo: tuple[list[int], list[int]]
-    memory: memoryview | OnDevice
+    memory: memoryview
     staged: Staged
     mapping: tuple[_native.Map, int, int] | None = None
 
@@ -175,18 +174,18 @@ def _dims(name: str, value: Block | Whole) -> list[str]:
 
 
 def _whole(name: str, value: Whole | Cells, stored: Mapping[str, Stored]) -> NativeBlock:
-    data = as_array(name, value.data if isinstance(value, Whole) else value)
-    is_fortran = is_contiguous(data, "F")
+    data = as_numpy(name, value.data if isinstance(value, Whole) else value)
+    is_fortran = data.flags.f_contiguous
     # An array such as one of shape (5, 1) is in both orders, and a view with gaps in neither. Those suit whichever is stored.
-    if is_contiguous(data, "C") == is_fortran:
+    if data.flags.c_contiguous == is_fortran:
         is_fortran = name in stored and stored[name].order == "F"
-    staged = Staged.of(name, data, "F" if is_fortran else "C")
+    staged = Staged.of(data, "F" if is_fortran else "C")
     element, zeros = element_of(name, staged.cells.dtype), [0] * data.ndim
     return NativeBlock(name, element, is_fortran, list(data.shape), None, (zeros, zeros), staged.memory(), staged)
 
 
 def _mapped(name: str, block: Block, cells: Map) -> NativeBlock:
-    staged = Staged.of(name, as_array(name, block.data), block.order)
+    staged = Staged.of(as_numpy(name, block.data), block.order)
     element, shape = element_of(name, staged.cells.dtype), list(block.shape)
     if block.start is not None or np.any(block.halo):
         raise ValueError(f"its array {name} has a map, and so no start or halo; list ghosts in the map")
@@ -206,7 +205,7 @@ def _part(name: str, block: Block) -> NativeBlock:
         return _mapped(name, block, block.map)
     if block.start is None or block.axis is not None:
         raise ValueError(f"its array {name} needs either a start, or a map and its axis")
-    data = as_array(name, block.data)
+    data = as_numpy(name, block.data)
     halo = [(block.halo, block.halo)] * data.ndim if isinstance(block.halo, int) else block.halo
     if {len(block.shape), len(block.start), len(halo)} != {data.ndim}:
         raise ValueError(f"its array {name} needs a shape, a start and a halo of {data.ndim} axes")
@@ -215,6 +214,6 @@ def _part(name: str, block: Block) -> NativeBlock:
     if any(cells < 0 for cells in [*block.shape, *block.start, *before, *after, *count]):
         raise ValueError(f"its array {name} has a negative extent, or is smaller than its halo")
     interior = tuple(slice(first, first + cells) for first, cells in zip(before, count))
-    staged = Staged.of(name, data, block.order, interior)
+    staged = Staged.of(data, block.order, interior)
     element, part = element_of(name, staged.cells.dtype), (list(block.start), count)
     return NativeBlock(name, element, block.order == "F", list(block.shape), part, (before, after), staged.memory(), staged)

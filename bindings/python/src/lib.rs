@@ -5,7 +5,6 @@
 
 #![allow(unsafe_code)]
 
-mod device;
 mod metadata;
 mod plain;
 
@@ -16,13 +15,11 @@ use parking_lot::Mutex;
 use pyo3::buffer::{PyBuffer, PyUntypedBuffer};
 use pyo3::exceptions::{PyMemoryError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::PyMemoryView;
 use sheaf::{
     Block, Buffers, Checkpoint, Element, Location, Order, Outcome, Piece, Rank, Settings,
     SheafError, Status, View, ViewMut,
 };
 
-use crate::device::OnDevice;
 use crate::metadata::PlainMetadata;
 use crate::plain::PlainBlock;
 
@@ -49,22 +46,6 @@ fn extent(buffer: &PyUntypedBuffer, is_written: bool) -> PyResult<(*mut u8, usiz
     }
 }
 
-enum Memory {
-    Host(PyBuffer<u8>),
-    Device(OnDevice),
-}
-
-impl<'py> FromPyObject<'_, 'py> for Memory {
-    type Error = PyErr;
-
-    fn extract(given: Borrowed<'_, 'py, PyAny>) -> PyResult<Self> {
-        match given.is_instance_of::<PyMemoryView>() {
-            true => given.extract().map(Self::Host),
-            false => given.extract().map(Self::Device),
-        }
-    }
-}
-
 /// A block and its memory, as `sheaf._arrays.NativeBlock` has them.
 #[derive(FromPyObject)]
 struct NativeBlock {
@@ -76,7 +57,7 @@ struct NativeBlock {
     halo: (Vec<u64>, Vec<u64>),
     /// A map, and the first and the end of the axes through which its ids count.
     mapping: Option<(Py<Map>, usize, usize)>,
-    memory: Memory,
+    memory: PyBuffer<u8>,
 }
 
 impl NativeBlock {
@@ -108,13 +89,10 @@ impl Described {
         }
     }
 
-    fn extent(&self, is_written: bool) -> PyResult<(*mut u8, usize)> {
+    fn memory(&self) -> &PyUntypedBuffer {
         match self {
-            Self::Plain(plain) => extent(&plain.get().memory, is_written),
-            Self::Other(other) => match &other.memory {
-                Memory::Host(buffer) => extent(buffer, is_written),
-                Memory::Device(memory) => memory.extent(is_written),
-            },
+            Self::Plain(plain) => &plain.get().memory,
+            Self::Other(other) => &other.memory,
         }
     }
 }
@@ -127,7 +105,7 @@ fn with_views<T>(
 ) -> PyResult<T> {
     let blocks: Vec<_> = arrays.iter().map(Described::block).collect::<PyResult<_>>()?;
     let views = blocks.iter().zip(arrays).map(|(block, array)| {
-        let (start, bytes) = array.extent(is_written)?;
+        let (start, bytes) = extent(array.memory(), is_written)?;
         // SAFETY: the buffer is held for longer than the view.
         Ok(unsafe { View::from_raw(block, start, bytes) })
     });
@@ -573,8 +551,6 @@ fn ensure_room_for_blocks(count: usize) -> PyResult<()> {
 
 #[pymodule]
 mod _native {
-    #[pymodule_export]
-    use super::device::{describe_capsule, wait_for_kernels};
     #[pymodule_export]
     use super::plain::{PlainBlock, plain_block};
     #[pymodule_export]

@@ -67,7 +67,7 @@ impl ArraySaver {
         metadata: &Metadata,
     ) -> Outcome {
         // SAFETY: the caller keeps the regions valid.
-        let own = match unsafe { blocks.inventory(self.rank, self.ranks, metadata) } {
+        let own = match unsafe { blocks.inventory(self.rank, metadata) } {
             Ok(own) => own,
             Err(error) => return member.refuse(error).await,
         };
@@ -168,8 +168,7 @@ impl Save<'_> {
         let declaration = &self.saver.declare(inventory);
         let arguments = CallArguments::SaveArrays { file, number, declaration, arrays };
         // SAFETY: the rows lie within the regions, and a save never writes to them.
-        let report =
-            unsafe { call_with_rows(self.member, arguments, rows, &self.blocks.devices).await }?;
+        let report = unsafe { call_with_rows(self.member, arguments, rows).await }?;
         if report.saved_by.is_some() {
             return Ok(Reply::Saved(Box::new(report)));
         }

@@ -20,7 +20,6 @@ use sheaf_net::ensure_room;
 use sheaf_net::os::{stack_size, thread_builder};
 
 use crate::copies::Copies;
-use crate::device::Devices;
 use crate::fresh_pages::fresh_pages;
 use crate::log::log_error;
 use crate::memory::{Borrowed, Region};
@@ -156,7 +155,7 @@ impl Background {
     }
 
     /// Waits for the last save. For a snapshot, then copies `regions` and points them at the
-    /// copies. Those that are [`Self::copies`] already, or on `devices`, stay where they are. If the regions are those of
+    /// copies. Those that are [`Self::copies`] already stay where they are. If the regions are those of
     /// `blocks`, their halos are left behind.
     ///
     /// # Safety
@@ -165,7 +164,6 @@ impl Background {
         &mut self,
         regions: &mut [Region],
         blocks: &mut [Block],
-        devices: &Devices,
         buffers: Buffers,
     ) -> Result<(), SheafError> {
         self.finish();
@@ -175,7 +173,7 @@ impl Background {
         let kept = |(index, region): (usize, &Region)| {
             let inside = blocks.get(index).and_then(Block::bytes_inside_halo);
             let length = inside.map_or(region.length, |bytes| bytes as usize);
-            (!self.copies.contain(*region) && !devices.hold(*region)).then_some((index, length))
+            (!self.copies.contain(*region)).then_some((index, length))
         };
         let lengths = Vec::from_iter(regions.iter().enumerate().filter_map(kept));
         let rooms = lengths.iter().map(|(_, length)| length.next_multiple_of(ALIGNMENT));
@@ -234,7 +232,7 @@ mod tests {
     fn prepare(background: &mut Background, data: &[&[u8]], buffers: Buffers) -> Vec<Region> {
         let mut regions: Vec<_> = data.iter().map(|bytes| Region::of(bytes)).collect();
         // SAFETY: the data is borrowed.
-        unsafe { background.prepare(&mut regions, &mut [], &Devices::default(), buffers) }.unwrap();
+        unsafe { background.prepare(&mut regions, &mut [], buffers) }.unwrap();
         regions
     }
 
@@ -265,10 +263,7 @@ mod tests {
         let (mut background, mut regions) =
             (Background::default(), [Region::of(&field), Region::of(&field[..2])]);
         // SAFETY: the field is borrowed.
-        unsafe {
-            background.prepare(&mut regions, &mut blocks, &Devices::default(), Buffers::Snapshot)
-        }
-        .unwrap();
+        unsafe { background.prepare(&mut regions, &mut blocks, Buffers::Snapshot) }.unwrap();
         assert_eq!(regions.map(bytes_of), [vec![7, 8, 9, 13, 14, 15], vec![0, 1]]);
         assert_eq!(blocks, [inside, plain]);
     }
@@ -280,10 +275,7 @@ mod tests {
         let copy = Region::new(background.copies.reserve(100).unwrap(), 100);
         let mut regions = [copy];
         // SAFETY: the copy is kept.
-        unsafe {
-            background.prepare(&mut regions, &mut [], &Devices::default(), Buffers::Snapshot)
-        }
-        .unwrap();
+        unsafe { background.prepare(&mut regions, &mut [], Buffers::Snapshot) }.unwrap();
         background.end_copying(true);
         assert_eq!(regions[0].start, copy.start);
         assert!(background.copies.contain(copy));

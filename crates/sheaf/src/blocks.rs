@@ -5,17 +5,15 @@
 
 #![allow(unsafe_code)]
 
-use std::cell::OnceCell;
+use std::sync::Arc;
 
 use sheaf_core::arrays::{Arrangement, Block, Contents, Inventory, Map, Metadata, Rows};
 use sheaf_core::layout::Layout;
 use sheaf_core::{Outcome, Rank, SheafError, Status};
-use sheaf_net::{Buffer, ensure_room};
+use sheaf_net::ensure_room;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::device::{self, Devices};
-use crate::loan::MOST_SPANS;
-use crate::memory::{Region, Span};
+use crate::memory::{Borrowed, Region};
 use crate::{CallArguments, Member, View};
 
 /// A table that lists more rows than this would take more memory than is likely to be there. Only the rows of
@@ -25,9 +23,6 @@ const MAX_ROWS: u64 = 1 << 28;
 /// More than a call takes for a block with the most axes and the longest name: its copies, its
 /// view and the description of its rows.
 const BLOCK_FOOTPRINT: usize = 2 << 10;
-
-/// A replicated block on a device is hashed in parts of this size.
-const HASHED_AT_ONCE: usize = 512 << 10;
 
 /// Fails unless there is memory to describe `count` blocks to a call. They are many small
 /// allocations, none of which can fail by itself without aborting the process.
@@ -51,22 +46,17 @@ pub(crate) fn invalid(why: impl Into<String>) -> SheafError {
 pub(crate) struct RankBlocks {
     pub blocks: Vec<Block>,
     pub regions: Vec<Region>,
-    pub devices: Devices,
     error: Option<SheafError>,
 }
 
 impl RankBlocks {
-    /// If any are on devices, this waits for their kernels.
     pub fn new<'a>(views: impl Iterator<Item = View<'a>> + Clone) -> Self {
         let checked = views.clone().try_for_each(|view| view.check()).map_err(invalid);
-        let checked = checked.and_then(|()| ensure_room_for_blocks(views.clone().count()));
-        let regions = views.clone().map(|view| (view.region, view.block.has_halo()));
-        let devices = match checked.and_then(|()| Devices::of(regions)) {
-            Ok(devices) => devices,
-            Err(error) => return Self { error: Some(error), ..Self::default() },
-        };
+        if let Err(error) = checked.and_then(|()| ensure_room_for_blocks(views.clone().count())) {
+            return Self { error: Some(error), ..Self::default() };
+        }
         let (blocks, regions) = views.map(|view| (view.block.clone(), view.region)).unzip();
-        Self { blocks, regions, devices, error: None }
+        Self { blocks, regions, error: None }
     }
 
     /// The arrays that the blocks belong to, with this `metadata`.
@@ -80,23 +70,16 @@ impl RankBlocks {
             .map_err(invalid)
     }
 
-    /// What `rank`, of so many `ranks`, lists in a save of these blocks with this `metadata`.
+    /// What `rank` lists in a save of these blocks with this `metadata`.
     ///
     /// # Safety
     /// The regions must be valid for reading.
     pub unsafe fn inventory(
         &self,
         rank: Rank,
-        ranks: u32,
         metadata: &Metadata,
     ) -> Result<Inventory, SheafError> {
-        let failure = OnceCell::new();
         let value_of = |index: usize| {
-            if self.devices.hold(self.regions[index]) {
-                // A lone rank has nobody to differ from, and is spared a second pass over the link.
-                let hashed = if ranks > 1 { self.hash_on_device(index) } else { Ok(0) };
-                return hashed.map_err(|error| failure.set(error)).unwrap_or_default();
-            }
             let mut hasher = Xxh3::new();
             for (row, position) in self.blocks[index].rows(0, 0).pieces() {
                 // SAFETY: the row lies within the block's region.
@@ -107,37 +90,7 @@ impl RankBlocks {
             }
             hasher.digest128()
         };
-        let inventory = Inventory::new(rank, self.arrays(metadata)?, &self.blocks, value_of);
-        failure.into_inner().map_or(Ok(inventory), Err)
-    }
-
-    /// The hash that the block at `index` would have on the host.
-    fn hash_on_device(&self, index: usize) -> Result<u128, SheafError> {
-        let source = self.devices.source(self.regions[index].start);
-        let (mut hasher, mut bytes) =
-            (Xxh3::new(), Buffer::new(HASHED_AT_ONCE.min(self.regions[index].length))?);
-        let rows = self.blocks[index].rows(0, 0);
-        let mut rows = rows.pieces().map(|(row, position)| (position, row.length as usize));
-        let (mut position, mut left) = (0, 0);
-        loop {
-            let (mut batch, mut room) = (Vec::new(), &mut bytes[..]);
-            while !room.is_empty() && batch.len() < MOST_SPANS {
-                if left == 0 {
-                    let Some(row) = rows.next() else { break };
-                    (position, left) = row;
-                }
-                let (bytes, rest) = room.split_at_mut(left.min(room.len()));
-                let span = Span { position, bytes };
-                (position, left) = (position + span.bytes.len() as u64, left - span.bytes.len());
-                batch.push(span);
-                room = rest;
-            }
-            if batch.is_empty() {
-                return Ok(hasher.digest128());
-            }
-            source.take(&mut batch).map_err(device::failure)?;
-            batch.iter().for_each(|span| hasher.update(span.bytes));
-        }
+        Ok(Inventory::new(rank, self.arrays(metadata)?, &self.blocks, value_of))
     }
 
     /// The rows that `rank` saves by this `arrangement`.
@@ -170,13 +123,11 @@ impl RankBlocks {
 }
 
 /// # Safety
-/// The rows' positions must be addresses that stay valid for the save or the load until this ends. Those
-/// that are not the host's must be on `devices`.
+/// The rows' positions must be addresses that stay valid for the save or the load until this ends.
 pub(crate) async unsafe fn call_with_rows(
     member: &mut Member,
     arguments: CallArguments<'_>,
     blocks: Result<Vec<Rows>, SheafError>,
-    devices: &Devices,
 ) -> Outcome {
     let checked = blocks.and_then(|blocks| match Layout::Boxes(&blocks).piece_count() {
         ..=MAX_ROWS => Ok(blocks),
@@ -186,7 +137,7 @@ pub(crate) async unsafe fn call_with_rows(
         Ok(blocks) => blocks,
         Err(error) => return member.refuse(error).await,
     };
-    member.call_on(arguments, Layout::Boxes(&blocks), devices.source(0)).await
+    member.call_on(arguments, Layout::Boxes(&blocks), Arc::new(Borrowed { start: 0 })).await
 }
 
 #[cfg(test)]

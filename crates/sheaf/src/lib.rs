@@ -56,7 +56,7 @@ pub use arguments::CallArguments;
 pub use background::{Buffers, Saving};
 pub use blocks::{ensure_room_for_blocks, new_map};
 #[doc(hidden)]
-pub use device::{is_on_device, is_on_host, make_ready_for_host};
+pub use device::is_on_device;
 pub use job::Job;
 #[doc(hidden)]
 pub use launcher::{SrunProgram, note_of_outer_launchers};

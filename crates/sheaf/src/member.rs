@@ -275,10 +275,6 @@ impl Member {
                         (CallArguments::SaveArrays { arrays, .. }, BadPiece::Overlap(piece, _)) => {
                             arrays.name_shared_cell(error, piece.start)
                         }
-                        (_, BadPiece::Overlap(..)) if matches!(intent, Intent::Load { .. }) => {
-                            let why = "a rank that loads into a GPU may ask for a byte only once";
-                            status.because(format!("{}; {why}", error.message))
-                        }
                         _ => error,
                     }
                 })?;

@@ -39,11 +39,6 @@ pub trait Source: Send + Sync {
     fn infallible(&self) -> Option<&dyn RankMemory> {
         None
     }
-
-    /// Whether a copy may wait for long. It is then kept from holding up the rank's answers to pings.
-    fn may_stall(&self) -> bool {
-        false
-    }
 }
 
 /// Memory that is copied a piece at a time, and without fail. Positions are as for a [`Source`].
@@ -150,7 +145,7 @@ impl Borrowed {
 
 /// As [`std::ptr::copy_nonoverlapping`], whose call takes longer than moving a single cell.
 #[inline(always)]
-pub(crate) unsafe fn copy(from: *const u8, to: *mut u8, length: usize) {
+unsafe fn copy(from: *const u8, to: *mut u8, length: usize) {
     // SAFETY: each arm copies `length` bytes, which the caller keeps valid.
     unsafe {
         match length {

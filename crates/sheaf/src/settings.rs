@@ -48,8 +48,6 @@ pub struct Settings {
     /// for batch systems that count such memory once for each rank. Each node's leader decides.
     /// It is on because windows then pass through no socket: see journal/shared-windows.md.
     pub shared_windows: bool,
-    /// `SHEAF_GPU_SNAPSHOT`, `true` or `false`: whether a snapshot of a GPU's memory may stay on that GPU.
-    pub gpu_snapshot: bool,
     /// `SHEAF_INTERFACE`: the network on which a node's leader listens. By default it chooses.
     pub interface: Option<Interface>,
     /// The step of Slurm's that it is in, if all ranks of the job must be in one.
@@ -100,7 +98,6 @@ impl Settings {
             compression: Compression::default(),
             memory_group: None,
             shared_windows: true,
-            gpu_snapshot: true,
             interface: None,
             slurm_step: None,
             mistake: None,
@@ -216,7 +213,6 @@ impl Settings {
         let domains = variables::word(variable, "SHEAF_DOMAINS");
         let compression = variables::word(variable, "SHEAF_COMPRESS");
         let shared_windows = variables::switch(variable, "SHEAF_SHARED_WINDOWS");
-        let gpu_snapshot = variables::switch(variable, "SHEAF_GPU_SNAPSHOT");
         let interface = variables::parsed(variable, "SHEAF_INTERFACE");
         let settings = Self {
             node: variables::text(variable, "SHEAF_NODE").unwrap_or(self.node),
@@ -226,7 +222,6 @@ impl Settings {
             domains: unless_wrong(domains, &mut mistake).unwrap_or(self.domains),
             compression: unless_wrong(compression, &mut mistake).unwrap_or_default(),
             shared_windows: unless_wrong(shared_windows, &mut mistake).unwrap_or(true),
-            gpu_snapshot: unless_wrong(gpu_snapshot, &mut mistake).unwrap_or(true),
             interface: unless_wrong(interface, &mut mistake),
             ..self
         };
@@ -467,7 +462,6 @@ mod tests {
             "SHEAF_DOMAINS=any",
             "SHEAF_COMPRESS=zstd",
             "SHEAF_SHARED_WINDOWS=2",
-            "SHEAF_GPU_SNAPSHOT=2",
             "SHEAF_STORE=as-well",
         ] {
             let error = settings(&format!("{ONE_RANK} {bad}")).unwrap_err();

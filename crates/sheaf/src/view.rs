@@ -8,6 +8,7 @@ use std::marker::PhantomData;
 
 use sheaf_core::arrays::{Block, Element};
 
+use crate::device::{REFUSAL, is_on_device};
 use crate::memory::Region;
 
 /// A type of which arrays can be made. A complex number is a pair, with its real part first.
@@ -97,6 +98,9 @@ impl<'a> View<'a> {
             return Err(format!(
                 "its block of {array} takes {needed} bytes with its halo, but its memory has {held}"
             ));
+        }
+        if held > 0 && is_on_device(self.region.start) {
+            return Err(format!("its array {} {REFUSAL}", array.name));
         }
         Ok(())
     }

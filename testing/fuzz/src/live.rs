@@ -131,7 +131,6 @@ async fn join(context: &Context, rank: Rank) -> Result<Member, SheafError> {
         domains,
         memory_group,
         shared_windows,
-        gpu_snapshot: true,
         interface: None,
         slurm_step: None,
         deadline: None,

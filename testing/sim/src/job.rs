@@ -213,7 +213,6 @@ impl Job {
             domains: self.domains,
             compression: self.compression,
             shared_windows: true,
-            gpu_snapshot: true,
             interface: None,
             slurm_step: None,
             deadline: None,

@@ -1,5 +1,5 @@
 /* Gives MPI-IO buffers that are on a GPU. Each such call must fail, and the file must stay usable. */
-#include "model.h"
+#include "stand_in.h"
 
 #include <mpi.h>
 #include <string.h>
@@ -13,9 +13,7 @@ int main(int count, char **words) {
     int rank;
     MPI_Init(&count, &words);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-    model_start();
-    char *on_gpu = model_allocate(8, ON_DEVICE), *managed = model_allocate(8, MANAGED);
-    model_copy(managed, text, 8);
+    char *on_gpu = stand_in_allocate(ON_DEVICE), *managed = strcpy(stand_in_allocate(MANAGED), text);
 
     CHECK(!MPI_File_open(MPI_COMM_WORLD, words[1], MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file));
     CHECK(!MPI_File_write_at_all(file, 8 * rank, managed, 8, MPI_CHAR, MPI_STATUS_IGNORE));

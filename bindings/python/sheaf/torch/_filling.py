@@ -9,7 +9,7 @@ from torch.distributed.tensor import DTensor
 
 from .._arrays import Arrays
 from ._shards import Box, boxes_of
-from ._tensors import bits, blocks, local_of, stays_on_gpu
+from ._tensors import bits, blocks, local_of
 
 
 @dataclass
@@ -39,7 +39,7 @@ class Filling:
         layout: dict[str, Any] = {}
         for target in self.targets:
             local = target.local
-            if target.may_share_memory or not (local.is_cpu or stays_on_gpu(local, target.boxes)) or local.is_conj() or local.is_neg():
+            if target.may_share_memory or not local.is_cpu or local.is_conj() or local.is_neg():
                 local = target.copy = torch.empty(local.shape, dtype=local.dtype, device="cpu")
             layout[target.name] = blocks(local, target.shape, target.boxes)
         return layout

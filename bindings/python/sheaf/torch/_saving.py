@@ -14,7 +14,7 @@ from .._job import Job
 from .._metadata import Attrs
 from ._shards import Place, boxes_of, cuts_of, replicas_of
 from ._state import KEYS, VERSION, VERSION_NAME, NotPlain, PerRank, digest, dtype_name, encode, has_state, name_of, state_of
-from ._tensors import blocks, checksum, local_of, whole
+from ._tensors import as_numpy, blocks, checksum, local_of
 
 
 def flatten(job: Job, state: Mapping[Any, Any]) -> tuple[Arrays, Attrs]:
@@ -47,7 +47,7 @@ class _Flat:
         if isinstance(value, DTensor):
             return self._distributed(name, value)
         if isinstance(value, torch.Tensor):
-            self.arrays[name] = whole(local_of(name, value))
+            self.arrays[name] = as_numpy(local_of(name, value))
             return ["tensor", dtype_name(value.dtype)]
         if type(value) is np.ndarray and value.dtype.kind in "biufc":
             self.arrays[name] = np.asarray(value, order="C")
@@ -76,7 +76,7 @@ class _Flat:
         boxes, is_in_mesh = boxes_of(name, tensor, local.shape), mesh.get_coordinate() is not None
         if not cuts:
             if is_in_mesh:
-                self.arrays[name] = whole(local)
+                self.arrays[name] = as_numpy(local)
         # In a smaller job the missing shards would not be missed, but inherited.
         elif self.job.size != (world := torch.distributed.get_world_size()):
             raise ValueError(f"its tensor {name} is sharded in a group of {world} ranks, but the job has {self.job.size}")

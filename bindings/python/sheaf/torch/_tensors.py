@@ -1,17 +1,14 @@
 """A tensor's cells, as Sheaf's blocks."""
 
-import functools
 from collections.abc import Sequence
 from typing import Any
 
-import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch.distributed._functional_collectives import AsyncCollectiveTensor
 from torch.distributed.tensor import DTensor
 
 from .._arrays import Block
-from .._device import OnDevice
 from .._types import dtype_of
 from ._shards import Box
 from ._state import dtype_name
@@ -61,31 +58,10 @@ def as_numpy(local: torch.Tensor) -> NDArray[Any]:
     return cells.view(dtype_of(element)) if element in _IN_SHEAF else cells
 
 
-def stays_on_gpu(local: torch.Tensor, boxes: Sequence[Box] = ()) -> bool:
-    """Whether Sheaf can reach it, and each of its boxes, where it is. AMD's devices go by CUDA's name too."""
-    is_plain = local.is_cuda and not torch.version.hip and local.numel() > 0 and not (local.is_conj() or local.is_neg())
-    return is_plain and local.is_contiguous() and all(local[place].is_contiguous() for _, place in boxes)
-
-
-def _on_gpu(local: torch.Tensor) -> OnDevice:
-    return OnDevice(local.data_ptr(), _cell_type(local.dtype), tuple(local.shape), local)
-
-
-@functools.cache
-def _cell_type(dtype: torch.dtype) -> np.dtype[Any]:
-    return as_numpy(torch.empty(0, dtype=dtype, device="cpu")).dtype
-
-
-def whole(local: torch.Tensor) -> NDArray[Any] | OnDevice:
-    return _on_gpu(local) if stays_on_gpu(local) else as_numpy(local)
-
-
 def blocks(local: torch.Tensor, shape: Sequence[int], boxes: Sequence[Box]) -> list[Block]:
     """A rank without boxes gives an empty block, so that the array is listed all the same."""
     if not boxes:
         return [Block(as_numpy(torch.empty([0] * len(shape), dtype=local.dtype, device="cpu")), shape, [0] * len(shape))]
-    if stays_on_gpu(local, boxes):
-        return [Block(_on_gpu(local[place]), shape, start) for start, place in boxes]
     cells = as_numpy(local)
     # Indexing a scalar would copy it.
     return [Block(cells[place] if place else cells, shape, start) for start, place in boxes]

@@ -59,7 +59,8 @@ impl Block {
 
     /// The bytes inside its halo, if it has one. The caller has seen [`Self::memory_bytes`] succeed.
     pub fn bytes_inside_halo(&self) -> Option<u64> {
-        self.has_halo().then(|| {
+        let has_halo = self.halo_before.iter().chain(&self.halo_after).any(|cells| *cells > 0);
+        has_halo.then(|| {
             self.count.iter().copied().fold(self.array.element.size(), u64::saturating_mul)
         })
     }
@@ -91,11 +92,6 @@ impl Block {
         self.is_replicated
     }
 
-    /// Whether its memory has cells along some axis that are not its own.
-    pub fn has_halo(&self) -> bool {
-        self.halo_before.iter().chain(&self.halo_after).any(|cells| *cells > 0)
-    }
-
     /// The bytes of memory that it takes with its halo, or why it cannot be.
     pub fn memory_bytes(&self) -> Result<u64, String> {
         let Self { array, start, count, halo_before, halo_after, .. } = self;
@@ -121,7 +117,7 @@ impl Block {
         if array.shape.get(axes.clone()).is_none_or(<[u64]>::is_empty) {
             return Err(format!("its map is for the axes {axes:?}, which {array} does not have"));
         }
-        if self.has_halo() {
+        if self.halo_before.iter().chain(&self.halo_after).any(|cells| *cells > 0) {
             return Err(format!(
                 "its block of {array} has a map and a halo; list ghosts in the map"
             ));

@@ -9,9 +9,7 @@ use sheaf_core::table::MAX_BUFFER;
 use sheaf_core::{Checkpoint, Piece, SheafError, Status};
 use sheaf_export::c_function;
 
-use super::convert::{
-    element, element_number, exclusive, guarded, list, list_anywhere, text, the_job,
-};
+use super::convert::{element, element_number, exclusive, guarded, list, text, the_job};
 use super::metadata::{CMetadata, copy_metadata};
 use crate::blocks::{ensure_room_for_blocks, invalid};
 use crate::log::log_error;
@@ -281,8 +279,8 @@ unsafe extern "C" fn sheaf_begin_write(
             let bytes = pieces.iter().filter(|piece| fits(piece)).map(|piece| piece.length);
             let bytes =
                 Some(bytes.fold(0, u64::saturating_add)).filter(|bytes| *bytes <= MAX_BUFFER);
-            let buffer = list_anywhere(buffer.cast(), bytes.unwrap_or(0) as usize, "bytes")
-                .map_err(invalid)?;
+            let buffer =
+                list(buffer.cast(), bytes.unwrap_or(0) as usize, "bytes").map_err(invalid)?;
             Ok(job.begin_write_from(
                 buffers(mode)?,
                 file,

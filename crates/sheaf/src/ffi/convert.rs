@@ -7,9 +7,10 @@ use sheaf_core::arrays::Element;
 use sheaf_core::{SheafError, Status};
 use sheaf_export::c_function;
 
+use crate::device::{REFUSAL, is_on_device};
 use crate::exiting::on_a_live_thread;
 use crate::unwind::catch_panic;
-use crate::{Job, is_on_device, last_error};
+use crate::{Job, last_error};
 
 /// The body of a call, with the caller's pointers in it.
 struct Body<F>(F);
@@ -59,24 +60,12 @@ pub unsafe fn text<'a>(text: *const c_char, what: &str) -> Result<&'a str, Strin
     unsafe { CStr::from_ptr(text) }.to_str().map_err(|_| format!("its {what} is not UTF-8"))
 }
 
-/// A list that the library itself reads.
 pub unsafe fn list<'a, T>(items: *const T, count: usize, what: &str) -> Result<&'a [T], String> {
-    if count > 0 && !items.is_null() && is_on_device(items.addr()) {
-        return Err(format!("its list of {what} is on a GPU, and must be on the host"));
-    }
-    // SAFETY: the header's requirements are passed on.
-    unsafe { list_anywhere(items, count, what) }
-}
-
-pub unsafe fn list_anywhere<'a, T>(
-    items: *const T,
-    count: usize,
-    what: &str,
-) -> Result<&'a [T], String> {
     match count {
         0 => Ok(&[]),
         _ if items.is_null() => Err(format!("its list of {what} is null")),
         _ if count > isize::MAX as usize / size_of::<T>() => Err(format!("it has too many {what}")),
+        _ if is_on_device(items.addr()) => Err(format!("its list of {what} {REFUSAL}")),
         // SAFETY: the header requires `count` items there.
         _ => Ok(unsafe { std::slice::from_raw_parts(items, count) }),
     }

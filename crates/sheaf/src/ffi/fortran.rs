@@ -16,7 +16,7 @@ use super::convert::{exclusive, guarded, text, the_job};
 use crate::Job;
 use crate::cells::{Cells, MOST_AXES, find_sharing};
 use crate::copies::{Deliver, Delivery};
-use crate::device::make_ready_for_host;
+use crate::device::is_on_device;
 use crate::unwind::catch_panic;
 
 /// The start of a `CFI_cdesc_t`. The standard leaves the rest of it to each compiler.
@@ -83,10 +83,10 @@ extern "C" fn sheaf_fortran_is_static(address: usize) -> c_int {
     is_static(address).into()
 }
 
-/// Gives 1 if `cells` can now be packed and unpacked, which those on a device cannot.
+/// Gives 1 if `cells` can be packed and unpacked, which those on a device cannot.
 #[c_function(on_panic = 0)]
 extern "C" fn sheaf_fortran_reach(cells: &Cells) -> c_int {
-    (cells.is_empty() || make_ready_for_host(cells.first)).into()
+    (cells.is_empty() || !is_on_device(cells.first)).into()
 }
 
 /// Takes part in a collective call, and makes it fail on all ranks.

@@ -10,7 +10,6 @@ use sheaf_core::{Checkpoint, Outcome, Piece, Report, SheafError, Status};
 use super::Job;
 use crate::blocks::{RankBlocks, call_with_rows};
 use crate::copies::Delivery;
-use crate::device::Devices;
 use crate::paging::lists_lacking;
 use crate::{CallArguments, Pinned, View, ViewMut};
 
@@ -111,10 +110,7 @@ impl Job {
         let views = views.iter().map(|view| view.0);
         let outcome = match std::mem::take(&mut self.any_rank_has_copies) {
             true => self.load_copies_first(pinned, views),
-            false => {
-                let blocks = RankBlocks::new(views);
-                self.load_rows(pinned, blocks.rows_to_load(&pinned.arrays), &blocks.devices)
-            }
+            false => self.load_rows(pinned, RankBlocks::new(views).rows_to_load(&pinned.arrays)),
         };
         self.loaded = outcome.is_ok().then(|| pinned.arrays.clone());
         outcome
@@ -132,30 +128,23 @@ impl Job {
         let rows_of = |job: &Self, is_copy: bool| {
             let copies = &job.background.copies;
             let chosen = views.clone().filter(|view| copies.contain(view.region) == is_copy);
-            let blocks = RankBlocks::new(chosen);
-            (blocks.rows_to_load(&pinned.arrays), blocks.devices)
+            RankBlocks::new(chosen).rows_to_load(&pinned.arrays)
         };
         // A block that does not fit the checkpoint must fail the call before any memory is touched.
-        let (others, devices) = rows_of(self, false);
-        let copies = others.as_ref().map_err(Clone::clone).and_then(|_| rows_of(self, true).0);
-        let first = self.load_rows(pinned, copies, &Devices::default())?;
+        let others = rows_of(self, false);
+        let copies = others.as_ref().map_err(Clone::clone).and_then(|_| rows_of(self, true));
+        let first = self.load_rows(pinned, copies)?;
 
         self.loaded = Some(pinned.arrays.clone());
         let delivered = self.delivery.map_or(Ok(()), Delivery::run);
-        let delivered = delivered.and_then(|()| devices.wait_for_kernels());
-        let last = self.load_rows(pinned, delivered.and(others), &devices)?;
+        let last = self.load_rows(pinned, delivered.and(others))?;
         Ok(Report { bytes: first.bytes + last.bytes, pieces: first.pieces + last.pieces, ..last })
     }
 
-    fn load_rows(
-        &mut self,
-        pinned: &Pinned,
-        rows: Result<Vec<Rows>, SheafError>,
-        devices: &Devices,
-    ) -> Outcome {
+    fn load_rows(&mut self, pinned: &Pinned, rows: Result<Vec<Rows>, SheafError>) -> Outcome {
         // SAFETY: the rows are those of views that `load_pinned` has borrowed exclusively.
         self.run(async |member| unsafe {
-            call_with_rows(member, CallArguments::LoadPinned(pinned), rows, devices).await
+            call_with_rows(member, CallArguments::LoadPinned(pinned), rows).await
         })
     }
 

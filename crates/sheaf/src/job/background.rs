@@ -5,10 +5,9 @@ use sheaf_core::{Checkpoint, Outcome, Piece, SheafError, Status};
 use super::{Job, call_with_buffer};
 use crate::background::{Buffers, Saving};
 use crate::blocks::RankBlocks;
-use crate::device::{Devices, Snapshot};
 use crate::exiting::block_on;
 use crate::memory::Region;
-use crate::{Block, CallArguments, Member, Metadata, View};
+use crate::{CallArguments, Member, Metadata, View};
 
 impl Job {
     /// Takes a snapshot of `views`, and begins to [`save`](Self::save) that.
@@ -54,16 +53,16 @@ impl Job {
         let saver = self.array_saver.clone();
         let file = file.to_owned();
         let mut blocks = RankBlocks::new(views.iter().copied());
-        let RankBlocks { regions, blocks: listed, devices, .. } = &mut blocks;
         // SAFETY: the views are borrowed.
-        let snapshot = match unsafe { self.prepare(regions, listed, devices, buffers) } {
-            Ok(snapshot) => snapshot,
-            Err(error) => return self.begin_refusal_with(error),
-        };
+        let prepared =
+            unsafe { self.background.prepare(&mut blocks.regions, &mut blocks.blocks, buffers) };
+        if let Err(error) = prepared {
+            return self.begin_refusal_with(error);
+        }
         // SAFETY: the job keeps its snapshot until the save has ended, and the caller keeps what it
         // has lent.
         self.begin(async move |member| unsafe {
-            snapshot.free_after(saver.save(member, &file, checkpoint, &blocks, &metadata).await)
+            saver.save(member, &file, checkpoint, &blocks, &metadata).await
         })
     }
 
@@ -82,14 +81,10 @@ impl Job {
         buffer: &[u8],
     ) -> Result<Saving, SheafError> {
         let (file, mut regions) = (file.to_owned(), [Region::of(pieces), Region::of(buffer)]);
-        let prepared = Devices::of([(regions[1], false)]).and_then(|mut devices| {
-            // SAFETY: both are borrowed.
-            Ok((unsafe { self.prepare(&mut regions, &mut [], &mut devices, buffers) }?, devices))
-        });
-        let (snapshot, devices) = match prepared {
-            Ok(prepared) => prepared,
-            Err(error) => return self.begin_refusal_with(error),
-        };
+        // SAFETY: both are borrowed.
+        if let Err(error) = unsafe { self.background.prepare(&mut regions, &mut [], buffers) } {
+            return self.begin_refusal_with(error);
+        }
         let ([pieces, buffer], count) = (regions, pieces.len());
         self.begin(async move |member| {
             let arguments = CallArguments::Save {
@@ -101,36 +96,9 @@ impl Job {
             // SAFETY: as in `begin_save_from`; and a copy is aligned as well as the original.
             unsafe {
                 let pieces = std::slice::from_raw_parts(pieces.pointer().cast(), count);
-                snapshot
-                    .free_after(call_with_buffer(member, arguments, pieces, buffer, &devices).await)
+                call_with_buffer(member, arguments, pieces, buffer, |memory| memory).await
             }
         })
-    }
-
-    /// Waits for the last save. For a snapshot, then copies `regions`, and points them and their `devices` at
-    /// the copies.
-    ///
-    /// # Safety
-    /// The regions must be valid for reading, and as long as any `blocks` that they are for.
-    unsafe fn prepare(
-        &mut self,
-        regions: &mut [Region],
-        blocks: &mut [Block],
-        devices: &mut Devices,
-        buffers: Buffers,
-    ) -> Result<Snapshot, SheafError> {
-        // SAFETY: the requirements are passed on.
-        unsafe { self.background.prepare(regions, blocks, devices, buffers) }?;
-        let mut snapshot = Snapshot::default();
-        if buffers == Buffers::Snapshot {
-            let (may_stay, host) = (self.settings.gpu_snapshot, &mut self.off_device);
-            let on_devices = regions.iter_mut().filter(|region| devices.hold(**region)).collect();
-            host.forget();
-            // SAFETY: likewise, and the save that read the last copies has ended.
-            *devices = unsafe { snapshot.take(devices, on_devices, may_stay, host) }?;
-            host.free_unused();
-        }
-        Ok(snapshot)
     }
 
     /// Begins to [`refuse`](Self::refuse), for a rank that cannot begin its part of a save.

@@ -26,10 +26,10 @@ use sheaf_net::os::Runtime;
 use crate::array_saver::ArraySaver;
 use crate::background::Background;
 use crate::connect::{connect, connect_to_refuse};
-use crate::copies::{Copies, Delivery};
-use crate::device::Devices;
+use crate::copies::Delivery;
+use crate::device::{REFUSAL, is_on_device};
 use crate::exiting::{block_on, on_a_live_thread};
-use crate::memory::Region;
+use crate::memory::{Borrowed, Region, Source};
 use crate::pace::Pace;
 use crate::voter::Voter;
 use crate::{CallArguments, Member, Settings};
@@ -39,8 +39,6 @@ use crate::{CallArguments, Member, Settings};
 pub struct Job {
     // These are dropped in this order, and each needs those after it.
     pub(crate) background: Background,
-    /// The snapshot of what has found no room on its device.
-    off_device: Copies,
     voter: Voter,
     member: Arc<Mutex<Member>>,
     runtime: Arc<Runtime>,
@@ -97,7 +95,6 @@ impl Job {
         member.record_calls(settings.size);
         Ok(Self {
             background: Background::default(),
-            off_device: Copies::default(),
             voter: member.voter(),
             member: Arc::new(Mutex::new(member)),
             runtime: Arc::new(runtime),
@@ -205,13 +202,9 @@ impl Job {
         length: usize,
     ) -> Outcome {
         let buffer = Region::new(start, length);
-        let devices = match Devices::of_buffer(buffer, pieces) {
-            Ok(devices) => devices,
-            Err(error) => return self.refuse_with(error),
-        };
         // SAFETY: `call_with_buffer` has the same requirements as this function.
         self.run(async |member| unsafe {
-            call_with_buffer(member, arguments, pieces, buffer, &devices).await
+            call_with_buffer(member, arguments, pieces, buffer, |memory| memory).await
         })
     }
 
@@ -251,12 +244,12 @@ impl Job {
 
 /// # Safety
 /// As for [`Job::call`].
-async unsafe fn call_with_buffer(
+async unsafe fn call_with_buffer<S: Source + 'static>(
     member: &mut Member,
     arguments: CallArguments<'_>,
     pieces: &[Piece],
     Region { start, length }: Region,
-    devices: &Devices,
+    source: impl FnOnce(Borrowed) -> S,
 ) -> Outcome {
     let needed = pieces.iter().fold(0u64, |sum, piece| sum.saturating_add(piece.length));
     // An absurd length is refused by the table, which can name the piece.
@@ -264,5 +257,8 @@ async unsafe fn call_with_buffer(
         let why = format!("its pieces have {needed} bytes, but its buffer has {length}");
         return member.refuse(Status::Invalid.because(why)).await;
     }
-    member.call_on(arguments, Layout::Pieces(pieces), devices.source(start)).await
+    if needed > 0 && length > 0 && is_on_device(start) {
+        return member.refuse(Status::Invalid.because(format!("its buffer {REFUSAL}"))).await;
+    }
+    member.call_on(arguments, Layout::Pieces(pieces), Arc::new(source(Borrowed { start }))).await
 }

@@ -9,7 +9,7 @@ use sheaf_core::table::{Spans, Table};
 use crate::memory::Span;
 
 /// The most spans in a batch. A device needs many, so that starting a batch costs it little for each.
-pub const MOST_SPANS: usize = 4096;
+const MOST_SPANS: usize = 4096;
 
 /// A slice, mutable or not.
 pub trait Place: Default + AsRef<[u8]> {

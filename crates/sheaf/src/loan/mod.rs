@@ -22,9 +22,7 @@ use sheaf_core::table::Table;
 use sheaf_core::tree::Attendance;
 use sheaf_core::{AttemptId, ByteRange};
 use sheaf_net::{Answer, Budget, Host, Incoming, Router, Service, SharedMemory, Step};
-use tokio::sync::{Semaphore, SemaphorePermit};
 
-pub(crate) use self::batches::MOST_SPANS;
 use self::batches::in_batches;
 use crate::memory::{RankMemory, Source};
 
@@ -32,8 +30,6 @@ use crate::memory::{RankMemory, Source};
 /// copy within the core's cache costs less than pairing each with its place in memory.
 const LEAST_DIRECT: u64 = 64;
 const GATHERED: usize = 16 << 10;
-/// Each copy that stalls keeps a thread, and the rank must have one left for its pings.
-const MOST_STALLED_COPIES: usize = 8;
 
 struct Loan {
     attempt: AttemptId,
@@ -46,10 +42,8 @@ struct Loan {
 /// Answers the node leader's requests for this rank's bytes.
 pub struct Lender {
     host: Host,
-    /// Held for reading during each copy, so that a rank with many cores can make several at once. The end of a
-    /// loan that waits for a stalled copy must not hold up other readers, so they lock it recursively.
+    /// Held for reading during each copy, so that a rank with many cores can make several at once.
     loan: RwLock<Option<Loan>>,
-    turns: Semaphore,
     budget: Budget,
     /// The leader's memory that this rank has mapped so far.
     slabs: Mutex<Vec<SharedMemory>>,
@@ -74,7 +68,6 @@ impl Lender {
         Arc::new(Self {
             host: host.clone(),
             loan: RwLock::default(),
-            turns: Semaphore::new(MOST_STALLED_COPIES),
             budget: Budget::new(room),
             slabs: Mutex::default(),
             newest_pass: Mutex::default(),
@@ -139,20 +132,9 @@ impl Lender {
         direction: Direction,
         copy: impl FnOnce(&Loan) -> Result<(), NotMoved>,
     ) -> Result<(), NotMoved> {
-        let loan = self.loan.read_recursive();
+        let loan = self.loan.read();
         let is_for = |loan: &&Loan| loan.attempt == attempt && loan.direction == direction;
-        let loan = loan.as_ref().filter(is_for).ok_or(Stale)?;
-        aside_if(loan.source.may_stall(), || copy(loan))
-    }
-
-    fn may_stall(&self) -> bool {
-        self.loan.read_recursive().as_ref().is_some_and(|loan| loan.source.may_stall())
-    }
-
-    /// Comes before each copy that the leader asks for. What it gives is kept until that has ended.
-    async fn turn_to_copy(&self) -> Option<SemaphorePermit<'_>> {
-        self.host.step(Step::RankCopying).await;
-        if self.may_stall() { self.turns.acquire().await.ok() } else { None }
+        copy(loan.as_ref().filter(is_for).ok_or(Stale)?)
     }
 
     async fn on_take_packet(
@@ -167,7 +149,7 @@ impl Lender {
 
     async fn pack(&self, TakePacket { attempt, ranges }: TakePacket) -> Result<Bytes, NotMoved> {
         let mut packet = self.budget.buffer(ranges.bytes as usize).await?;
-        let _turn = self.turn_to_copy().await;
+        self.host.step(Step::RankCopying).await;
         self.take(attempt, ranges.range, [&mut packet[..]])?;
         Ok(packet.freeze())
     }
@@ -177,7 +159,7 @@ impl Lender {
         if ranges.bytes as usize != asked.bulk.len() {
             return Err(Stale.into());
         }
-        let _turn = self.turn_to_copy().await;
+        self.host.step(Step::RankCopying).await;
         self.give(attempt, [ranges.range], [&asked.bulk[..]])
     }
 
@@ -188,7 +170,7 @@ impl Lender {
         let CopyShared { attempt, direction, slot, rank_places } = asked.request;
         let RankPlaces { ranges, places } = rank_places;
         let Some(mut slab) = self.map(slot.memory) else { return Ok(CopyResult::Unavailable) };
-        let _turn = self.turn_to_copy().await;
+        self.host.step(Step::RankCopying).await;
         let start = slot.start as usize;
         #[allow(unsafe_code)]
         // SAFETY: the leader has lent these places to this rank until it answers.
@@ -209,7 +191,7 @@ impl Lender {
     ) -> Result<CopyResult, NotMoved> {
         let CopySheet { attempt, slot, ranges: RankRanges { range, bytes, .. } } = asked.request;
         let Some(slab) = self.map(slot.memory) else { return Ok(CopyResult::Unavailable) };
-        let _turn = self.turn_to_copy().await;
+        self.host.step(Step::RankCopying).await;
         let table = self.table(attempt)?;
         let (extents, packed) = (table.extents(), table.extents().packed(range));
         if packed.len() != u64::from(bytes) {
@@ -235,7 +217,7 @@ impl Lender {
 
     /// The rank's pieces, if it is in the call of `attempt`.
     pub fn table(&self, attempt: AttemptId) -> Result<Arc<Table>, Stale> {
-        let loan = self.loan.read_recursive();
+        let loan = self.loan.read();
         loan.as_ref()
             .filter(|loan| loan.attempt == attempt)
             .map(|loan| loan.table.clone())
@@ -256,11 +238,6 @@ impl Lender {
     async fn answer_roll_call(self: Arc<Self>, asked: Incoming<RollCall>) -> Result<(), Stale> {
         self.attendance.lock().answer(asked.request)
     }
-}
-
-/// Does `work`. If that `may_stall`, this thread's other tasks first move to another.
-fn aside_if<T>(may_stall: bool, work: impl FnOnce() -> T) -> T {
-    if may_stall { tokio::task::block_in_place(work) } else { work() }
 }
 
 /// Completes a read in which pieces overlap, by copying each such byte to its other places.

@@ -9,9 +9,9 @@ use sheaf_core::message::job::Stale;
 use sheaf_core::message::post::{ClearRank, PaintRank, Pass, Stroke};
 use sheaf_core::message::share::{CopyResult, NotMoved};
 use sheaf_core::{AttemptId, ByteRange, MAX_FILE_SIZE};
-use sheaf_net::Incoming;
+use sheaf_net::{Incoming, Step};
 
-use super::{Lender, aside_if};
+use super::Lender;
 
 /// The most that one request clears, in units of the lender's budget. The rank answers no ping meanwhile.
 const BUDGETS_CLEARED: u64 = 16;
@@ -23,7 +23,7 @@ impl Lender {
         self: Arc<Self>,
         Incoming { request: PaintRank { attempt, strokes }, bulk, .. }: Incoming<PaintRank>,
     ) -> Result<CopyResult, NotMoved> {
-        let _turn = self.turn_to_copy().await;
+        self.host.step(Step::RankCopying).await;
         for stroke in &strokes {
             let Some(slot) = stroke.slot else {
                 stroke.lies_within(bulk.len() as u64).then_some(()).ok_or(Stale)?;
@@ -55,7 +55,7 @@ impl Lender {
         self: Arc<Self>,
         Incoming { request: ClearRank { attempt, pass, from }, .. }: Incoming<ClearRank>,
     ) -> Result<(u64, u64), NotMoved> {
-        let _turn = self.turn_to_copy().await;
+        self.host.step(Step::RankCopying).await;
         let rest = ByteRange::new(from, MAX_FILE_SIZE);
         let most = BUDGETS_CLEARED * self.budget.total() as u64;
         let extents = self.table(attempt)?.first_extents(rest, most, MAX_CLEARED_PIECES);
@@ -74,7 +74,7 @@ impl Lender {
         write: impl FnOnce() -> Result<(), NotMoved>,
     ) -> Result<(), NotMoved> {
         // The lock is held while writing, or a paused thread could still write after a later pass.
-        let mut newest = aside_if(self.may_stall(), || self.newest_pass.lock());
+        let mut newest = self.newest_pass.lock();
         // A request of another call must not make the rank forget this one's pass.
         self.table(attempt)?;
         if newest.is_some_and(|(of, newest)| of == attempt && newest > pass) {
