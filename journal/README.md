@@ -127,6 +127,7 @@ Older entries use words that the code has since dropped:
 | [arrays](arrays.md) | The list of a checkpoint's arrays is stored beside its manifest |
 | [fills-and-maps](fills-and-maps.md) | A fill value is a layer of the manifest, and a map is a kind of block |
 | [pytorch](pytorch.md) | A training state is arrays and attributes, and its ranks agree through the save alone |
+| [gpu](gpu.md) | A GPU's memory is refused, since the version that saves it has not run on a GPU |
 | [texts-and-truths](texts-and-truths.md) | A text is characters along one more axis, and a logical is one byte |
 | [fortran-copies](fortran-copies.md) | Fortran copies within `add_fields` and lends within the call, and probes no heap |
 | [coupled-models](coupled-models.md) | Each rank guesses where the arrays lie, and the root saves only if all have guessed right |
