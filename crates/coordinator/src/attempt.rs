@@ -81,6 +81,8 @@ pub struct Attempt<'a> {
     pub avoided: BTreeSet<ServerId>,
     /// Those of them that were only late in an earlier round, and are used again if a task fails.
     pub once_late: BTreeSet<ServerId>,
+    /// The servers that the writers of its tasks have found late.
+    pub found_late: BTreeSet<ServerId>,
     pub seals: Seals,
     pub report: Report,
     pub retry: RetryPolicy<'a>,
@@ -126,6 +128,7 @@ impl<'a> Attempt<'a> {
             last_epoch,
             avoided,
             once_late: BTreeSet::new(),
+            found_late: BTreeSet::new(),
             seals: Seals::default(),
             report,
             retry,

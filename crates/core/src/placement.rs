@@ -159,7 +159,7 @@ impl Placement {
         let usual = median(ranked[..near].iter().filter_map(|it| it.pace(now)));
         let step = (usual + PACE_NOISE) / STEPS_IN_PACE;
         let delay = |candidate: &Candidate| (candidate.wait(usual, now) / step).round() as u64;
-        let late = self.late_since(now.saturating_sub(timeouts::SERVER_PACE_HALF_LIFE));
+        let late = self.late(now);
         ranked[..near].sort_by_cached_key(|it| (late == Some(it.domain), delay(it), it.placed));
 
         let neighbours = self.candidates.iter().filter(|candidate| beside.contains(&candidate.id));
@@ -213,10 +213,20 @@ impl Placement {
         candidate.pace = Some((pace, now));
         candidate.is_pace_believed = is_under_way;
         if self.candidates.iter().all(|it| it.in_flight == 0) {
-            self.ended_since_idle = 0;
-            self.candidates.iter_mut().for_each(|it| it.is_pace_believed = false);
+            self.become_idle();
         }
         self.note_busy(now);
+    }
+
+    /// Servers go on taking turns, but none is owed more than one stripe. All writers would otherwise prefer a
+    /// server that has been away, and the next save would wait for it.
+    fn become_idle(&mut self) {
+        self.ended_since_idle = 0;
+        let most = self.candidates.iter().map(|it| it.placed).max().unwrap_or(0);
+        for candidate in &mut self.candidates {
+            candidate.is_pace_believed = false;
+            candidate.placed = candidate.placed.max(most.saturating_sub(1));
+        }
     }
 
     fn note_busy(&mut self, now: Duration) {
@@ -246,14 +256,19 @@ impl Placement {
 
     /// Whether the failure domain of `server` is still ranked last for having been late.
     pub fn was_late(&self, server: ServerId, now: Duration) -> bool {
-        let late = self.late_since(now.saturating_sub(timeouts::SERVER_PACE_HALF_LIFE));
+        let late = self.late(now);
         self.candidates
             .iter()
             .any(|candidate| candidate.id == server && late == Some(candidate.domain))
     }
 
+    /// A server of the failure domain that is ranked last for having been late.
+    pub fn late(&self, now: Duration) -> Option<ServerId> {
+        self.late_since(now.saturating_sub(timeouts::SERVER_PACE_HALF_LIFE))
+    }
+
     /// A server of the failure domain that has last been found late, if that was `since` then.
-    pub fn late_since(&self, since: Duration) -> Option<ServerId> {
+    fn late_since(&self, since: Duration) -> Option<ServerId> {
         self.late.filter(|(_, at)| *at >= since).map(|(domain, _)| domain)
     }
 
@@ -387,6 +402,20 @@ mod tests {
         assert_eq!(placement.choose(10, &[], |_| true, START).last(), Some(&first));
         assert!(placement.was_late(first, START));
         assert!(!placement.was_late(first, 2 * timeouts::SERVER_PACE_HALF_LIFE));
+    }
+
+    #[test]
+    fn a_server_that_has_been_away_is_not_preferred_in_the_next_save() {
+        let mut placement = Placement::new(&cluster(10, 1), 0, 1);
+        let mut write_a_group = |usable: fn(ServerId) -> bool| {
+            let chosen = placement.choose(5, &[], usable, START);
+            let tickets = Vec::from_iter(chosen.iter().map(|it| placement.started(*it, START)));
+            tickets.into_iter().for_each(|ticket| placement.ended(ticket, true, START));
+            chosen
+        };
+        (0..18).for_each(|_| drop(write_a_group(|server| server != ServerId(0))));
+        let next = (0..10).flat_map(|_| write_a_group(|_| true));
+        assert!((5..=6).contains(&next.filter(|server| *server == ServerId(0)).count()));
     }
 
     #[test]

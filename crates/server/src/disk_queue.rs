@@ -182,6 +182,12 @@ impl DiskQueue {
         self.users.lock().get(&User::Writer(attempt)).map_or(Duration::ZERO, |usage| usage.busy)
     }
 
+    /// Whether any attempt has had a request here in the last so much `time`.
+    pub fn has_served_calls_within(&self, time: Duration) -> bool {
+        let is_recent = |it: &Usage| it.requests > 0 || self.host.now() < it.since + time;
+        self.users.lock().iter().any(|(user, usage)| *user != User::Scrub && is_recent(usage))
+    }
+
     /// Whether all the disk's work is reads and writes of clients.
     pub fn only_moves_stripes(&self) -> bool {
         let running = |lane: &Lane| lane.state.read(|state| state.running.len());

@@ -2,6 +2,7 @@
 //!
 //! - A stripe is read only after a sync of its file that began once it was written.
 //! - What has been read counts for one attempt only, and outlives a broken link and an orderly restart.
+//! - Nothing more is read for an attempt that is over.
 //! - A round judges nothing. A stripe that fails stays unread, and so fails again when it is asked for.
 
 use std::cmp::Reverse;
@@ -97,9 +98,8 @@ impl Server {
         self: &Arc<Self>,
         turn: &Turn,
         slots: Vec<u32>,
-        is_asked: bool,
     ) -> Result<(), ServerError> {
-        self.sync_if_open(turn.id, is_asked).await?;
+        self.sync_if_open(turn.id, true).await?;
         self.read_slots(turn, slots).await
     }
 
@@ -190,7 +190,15 @@ impl Server {
         if is_wanted && !due.is_empty() && self.require_working_disk().is_ok() {
             // The sync still lets a draft's stripes outlive a loss of power.
             let slots = due.into_iter().filter(|_| !self.fences.only_revises(id.attempt));
-            self.sync_and_read(&turn, slots.collect(), false).await.ok();
+            let slots = slots.collect();
+            if self.sync_if_open(id, false).await.is_ok() {
+                // A slow disk may still have seconds of this when the save has ended without it.
+                tokio::select! {
+                    biased;
+                    _ = self.read_slots(&turn, slots) => {}
+                    () = self.attempts.wait_until(|all| !all.contains_key(&id.attempt)) => {}
+                }
+            }
         }
     }
 }

@@ -153,7 +153,7 @@ impl Server {
             |it: &Arc<Progress>| Some(it.state.lock().reading(part.object)?.proven.clone());
         let proven = turn.progress.as_ref().and_then(proven).unwrap_or_default();
         let slots = slots.difference(&proven).copied().collect();
-        if is_complete && self.sync_and_read(&turn, slots, true).await.is_ok() {
+        if is_complete && self.sync_and_read(&turn, slots).await.is_ok() {
             object.if_open(|open| open.is_unproven = false).ok();
         } else {
             self.leave_over(part.object).await;

@@ -20,6 +20,8 @@ use crate::server::Server;
 
 /// The periodic scrub rests no longer than this between stripes: about 4 MB/s.
 const LONGEST_REST: Duration = Duration::from_millis(250);
+/// It makes way for calls for no longer than this before each stripe, so it gets on beside endless ones.
+const LONGEST_YIELD: Duration = Duration::from_secs(10);
 /// The periodic scrub lists this many objects at a time.
 const SCRUB_PAGE: usize = 1 << 16;
 
@@ -84,27 +86,38 @@ impl Server {
             stripes += stat.map_or(0, |stat| stat.length / self.geometry.stripe) + 1;
         }
         // Resting for half of the period leaves the other half for the reading.
-        let rest = (period / 2).div_f64(stripes as f64).min(LONGEST_REST);
+        let spare = (period / 2).div_f64(stripes as f64);
         for id in sealed {
             // `verify` has already recorded any damage that it found.
-            self.verify(id, rest).await.ok();
+            self.verify(id, spare).await.ok();
         }
     }
 
-    /// Reads all of an object from the disk. It holds nothing while it rests between stripes.
+    /// Reads all of an object from the disk. It has so much time to `spare` after each stripe, and holds
+    /// nothing meanwhile.
     pub(crate) async fn verify(
         self: &Arc<Self>,
         id: ObjectId,
-        rest: Duration,
+        spare: Duration,
     ) -> Result<(), ServerError> {
         for slot in self.with_object(id, Self::slots).await? {
             let wanted = Wanted { slot, range: None, checksum: None };
             self.fetch(id, wanted, User::Scrub, &self.scratch).await?;
-            if !rest.is_zero() {
-                self.host.sleep(rest).await;
+            if !spare.is_zero() {
+                self.rest(spare.min(LONGEST_YIELD)).await;
             }
         }
         Ok(())
+    }
+
+    /// Rests, and goes on resting for the time that it can `spare` while calls use the disk. A save
+    /// takes as long as its busiest disk, so one that is scrubbed would hold up all the others.
+    async fn rest(&self, spare: Duration) {
+        let (rest, until) = (spare.min(LONGEST_REST), self.host.now() + spare);
+        self.host.sleep(rest).await;
+        while self.host.now() + rest <= until && self.disk_queue.has_served_calls_within(rest) {
+            self.host.sleep(rest).await;
+        }
     }
 
     pub(crate) fn slots(&self, object: &Object) -> Result<Vec<u32>, ServerError> {

@@ -105,9 +105,8 @@ impl Aggregator {
         Incoming { request, link, .. }: Incoming<RunTask>,
     ) -> Result<Done, AggregatorError> {
         let (nodes, metered) = (self.nodes_of(&link)?, self.meter.begin(&request));
-        let began = self.resources.host.now();
         let done = self.run_task(&request, &nodes, metered.counter()).await;
-        let late_server = self.resources.servers().late_since(began);
+        let late_server = self.resources.servers().late();
         let done = done.map(|done| Done { late_server, ..done });
         let done = done.map_err(|error| self.explain_lack_of_memory(error));
         self.resources.host.step(Step::TaskDone).await;

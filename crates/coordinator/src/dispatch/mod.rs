@@ -261,6 +261,7 @@ impl Dispatch<'_, '_> {
             self.attempt.report.traffic += done.traffic;
             self.attempt.seals.note_sealed(&done.sealed);
             // The manifest and the seal would each have to find that out again.
+            self.attempt.found_late.extend(done.late_server);
             done.late_server.inspect(|server| self.attempt.context.servers.note_late(*server));
             if let Some(files) = &mut self.late_files {
                 files.finished(grant, &self.tasks[grant.task], now);

@@ -89,7 +89,7 @@ impl Attempt<'_> {
             Asking { context, parity, silence: self.silence, question, ask: &ask, holds_on };
         let mut inquiry = Inquiry::begin(asking, parts, round.findings);
         let mut last_late = LastLate::default();
-        loop {
+        let without = loop {
             let Inquiry { answers, findings, .. } = &inquiry;
             last_late.note(answers, self.policy.parity, context.host.now());
             let can_hedge = round.machine.may_hedge()
@@ -111,30 +111,37 @@ impl Attempt<'_> {
                     has_room.await
                 }
             });
+            let may_begin_early =
+                self.far_behind(round.machine, answers, findings, cost).map(|few| async move {
+                    let due = began + few.hedge_of_known_after(cost);
+                    context.host.sleep(due.saturating_sub(context.host.now())).await;
+                    few
+                });
             tokio::select! {
                 biased;
                 goes_on = inquiry.advance() => if !goes_on {
                     last_late.report(self);
                     return Ok(inquiry.answers.unconfirmed());
                 },
-                Some(()) = OptionFuture::from(may_begin) => break,
+                Some(()) = OptionFuture::from(may_begin) => break inquiry.answers.clone(),
+                Some(few) = OptionFuture::from(may_begin_early) => break few,
             }
-        }
-        let lacking = inquiry.answers.unconfirmed();
-        if inquiry.findings.has_failed || inquiry.answers.is_much_lacking() {
+        };
+        let lacking = without.unconfirmed();
+        if inquiry.findings.has_failed || without.is_much_lacking() {
             // There is a rebuild to come anyway, and the next round would wait for these again.
-            inquiry.findings.passed_over.extend(inquiry.answers.awaited());
+            inquiry.findings.passed_over.extend(without.awaited());
             last_late.report(self);
             return Ok(lacking);
         }
 
         let late = LostParts::from_iter(lacking.into_keys());
-        match inquiry.answers.away().first().filter(|_| question == Question::Seal) {
+        match without.away().first().filter(|_| question == Question::Seal) {
             Some(server) => events::rebuilding(self.id, late.len(), &not_confirmed(*server, None)),
-            None => events::late_seal(self.id, late.len(), &inquiry.answers.late()),
+            None => events::late_seal(self.id, late.len(), &without.late()),
         }
-        self.avoided.extend(inquiry.answers.late());
-        self.once_late = &self.once_late - &inquiry.answers.late();
+        self.avoided.extend(without.late());
+        self.once_late = &self.once_late - &without.late();
         let (retry, before) = (self.retry.clone(), self.last_epoch);
         let rebuild = async {
             let results = self.rebuild(round.machine, &late, round.saves).await;
@@ -147,6 +154,22 @@ impl Attempt<'_> {
             self.abandon_since(before);
         }
         result.map_err(|rebuilt| Overtaken { late, rebuilt })
+    }
+
+    /// The servers whose few parts are rebuilt without waiting for the others to answer. Behind long queues
+    /// those take a while, and a rebuild that began only then would find the disks idle.
+    fn far_behind<'a>(
+        &self,
+        machine: &MakeDurable,
+        answers: &Answers<'a>,
+        findings: &Findings,
+        cost: HedgeCost,
+    ) -> Option<Answers<'a>> {
+        if !machine.may_hedge() || !cost.is_from_ranks || findings.has_failed {
+            return None;
+        }
+        let few = answers.of_those_far_behind(|server| self.found_late.contains(&server))?;
+        few.can_do_without_late(|| self.servers_to_avoid()).then_some(few)
     }
 
     /// Ends once the other servers have ample room for a hedge, if that would rebuild inherited `parts` of a
@@ -235,9 +258,8 @@ fn until_hedge<'c>(
     let was_late =
         |server: &ServerId| servers.was_late(*server) && answers.has_small_share(*server);
     let is_known = cost.is_from_ranks && answers.awaited().iter().all(was_late);
-    let for_long_rebuild = answers.half_a_rebuild(cost).saturating_sub(cost.grace);
     let for_answer = match is_known {
-        true => cost.grace / 4 + for_long_rebuild,
+        true => answers.hedge_of_known_after(cost),
         false => answers.hedge_after(host.now().saturating_sub(began), cost),
     };
     let awaited = answers.awaited().clone();

@@ -32,6 +32,7 @@ pub struct HedgeCost {
 }
 
 /// One question to all servers about their parts, while the answers come in.
+#[derive(Clone)]
 pub struct Answers<'a> {
     cluster: &'a Cluster,
     parity: u8,
@@ -167,10 +168,22 @@ impl<'a> Answers<'a> {
 
     /// Whether `server` has been given under three quarters of the usual share. One that has taken more has kept up.
     pub fn has_small_share(&self, server: ServerId) -> bool {
+        self.share_of(server) < 0.75
+    }
+
+    /// What `server` has been given, over the usual share.
+    fn share_of(&self, server: ServerId) -> f64 {
         let all: f64 = self.bytes.values().map(|bytes| *bytes as f64).sum();
-        self.bytes
-            .get(&server)
-            .is_none_or(|own| (*own as f64) < 0.75 * all / self.bytes.len() as f64)
+        self.bytes.get(&server).map_or(0.0, |own| *own as f64 * self.bytes.len() as f64 / all)
+    }
+
+    /// The question as if all had answered but the servers that are *far behind*: each `was_late` with its
+    /// writes, and has under half of the usual share. Gives `None` if anything else is amiss.
+    pub fn of_those_far_behind(&self, was_late: impl Fn(ServerId) -> bool) -> Option<Self> {
+        let is_behind = |server: &ServerId| was_late(*server) && self.share_of(*server) < 0.5;
+        let awaited = BTreeSet::from_iter(self.awaited.iter().copied().filter(is_behind));
+        (!awaited.is_empty() && self.away.is_empty() && self.lacking.is_empty())
+            .then(|| Self { awaited, ..self.clone() })
     }
 
     /// How long to wait for the next answer before hedging, when the question has taken `elapsed` so far.
@@ -178,8 +191,13 @@ impl<'a> Answers<'a> {
         elapsed.max(cost.grace) + self.half_a_rebuild(cost)
     }
 
+    /// The same, for servers that writers have waited for already.
+    pub fn hedge_of_known_after(&self, cost: HedgeCost) -> Duration {
+        cost.grace / 4 + self.half_a_rebuild(cost).saturating_sub(cost.grace)
+    }
+
     /// Half the time that it would take to do without the late servers. Any of them gets that long.
-    pub fn half_a_rebuild(&self, cost: HedgeCost) -> Duration {
+    fn half_a_rebuild(&self, cost: HedgeCost) -> Duration {
         let width = self.cluster.width_with(self.parity) as f64;
         let all: f64 = self.bytes.values().map(|bytes| *bytes as f64).sum();
         let late: f64 = self.late().iter().map(|server| self.bytes[server] as f64).sum();
@@ -236,6 +254,24 @@ mod tests {
         let (cluster, parts) = (cluster(4, 1), parts.each_ref());
         let answers = Answers::new(&cluster, 1, &parts);
         assert_eq!([0, 1].map(|id| answers.has_small_share(ServerId(id))), [true, false]);
+    }
+
+    #[test]
+    fn a_late_server_with_few_parts_is_done_without_before_the_others_have_answered() {
+        let part = |id| {
+            let bytes = if id < 2 { 10 } else { 60 };
+            Part { server: ServerId(id), object: object(1, 1), boot: Boot(0), bytes }
+        };
+        let (cluster, parts) = (cluster(16, 1), Vec::from_iter((0..16).map(part)));
+        let parts = Vec::from_iter(&parts);
+        let mut answers = Answers::new(&cluster, 1, &parts);
+        let was_late = |server: ServerId| [1, 2].contains(&server.0);
+        let few = answers.of_those_far_behind(was_late).unwrap();
+        assert_eq!(Vec::from_iter(few.unconfirmed().into_keys()), [(ServerId(1), object(1, 1))]);
+        assert!(few.can_do_without_late(BTreeSet::new));
+        assert!(!answers.can_do_without_late(BTreeSet::new));
+        answers.found_away(ServerId(9));
+        assert!(answers.of_those_far_behind(was_late).is_none());
     }
 
     #[test]

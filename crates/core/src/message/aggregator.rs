@@ -193,7 +193,7 @@ pub struct Done {
     /// What it has found, if it is a survey. No message has room for as many real portions as this allows.
     #[serde(deserialize_with = "at_most::<{ 1 << 19 }, _, _>")]
     pub portions: Vec<Portion>,
-    /// A server for which alone its aggregator has had to wait meanwhile.
+    /// A server for which alone its aggregator has lately had to wait.
     pub late_server: Option<ServerId>,
     /// Bytes taken from or given to ranks.
     pub bytes: u64,

@@ -116,6 +116,25 @@ async fn an_open_object_that_was_tampered_with_is_not_sealed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_patrol_makes_way_for_calls_and_still_ends_within_its_period() {
+    for (busy, idle, found) in [(20, 0.0, 0), (20, 10.0, 1), (600, 0.0, 1)] {
+        let mut site = Site::new(0).await;
+        site.cluster.scrub_every = 600.0;
+        let rig = Rig::on(site).await;
+        rig.store(0, &[STRIPE; 30]).await;
+        rig.site.catalog.ledger(&rig.site.host).end_lapsed(object(0).attempt).await.unwrap();
+        rig.flip(&sealed(0), 29 * STRIPE, 1);
+        let rig = rig.restart().await;
+        for _ in 0..busy * 10 {
+            rig.get(0, 0, STRIPE).await.unwrap();
+            rig.site.host.sleep(seconds(0.1)).await;
+        }
+        rig.site.host.sleep(seconds(idle)).await;
+        assert_eq!(rig.health().await.damage_found, found, "after {busy} s and {idle} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_patrol_finds_rot_soon_after_a_start_and_then_in_every_period() {
     let mut site = Site::new(0).await;
     site.cluster.scrub_every = 600.0;

@@ -4,6 +4,7 @@ use sheaf_core::durable::BootsOfPart;
 use sheaf_core::image::Part;
 use sheaf_core::message::server::{Confirm, ReadBack, Scrub, Seal, ServerError, Write};
 use sheaf_core::{AttemptId, Call};
+use sheaf_net::DiskAccess;
 use sheaf_server::format::{Kind, Receipt};
 
 use crate::rig::{Rig, Running, STRIPE, Site, content, object, seconds};
@@ -237,4 +238,23 @@ async fn receipts_and_resumed_objects_go_once_their_attempt_is_over() {
     rig.site.catalog.ledger(&rig.site.host).end_lapsed(object(0).attempt).await.unwrap();
     rig.site.host.sleep(seconds(5.0)).await;
     assert_eq!(are_kept(), [false; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_is_still_unread_when_an_attempt_ends_is_left_unread() {
+    for ends in [false, true] {
+        let rig = Rig::new().await;
+        let Site { host, machine, catalog, .. } = &rig.site;
+        rig.store(0, &[STRIPE; SLOTS as usize]).await;
+        rig.flip(&Kind::Sealed.name(object(0)), (SLOTS - 1) * STRIPE, 3);
+        machine.hung.update(|hung| *hung = Some(DiskAccess::Read));
+        host.sleep(seconds(2.0)).await;
+        if ends {
+            catalog.ledger(host).end_lapsed(object(0).attempt).await.unwrap();
+        }
+        host.sleep(seconds(5.0)).await;
+        machine.hung.update(|hung| *hung = None);
+        host.sleep(seconds(1.0)).await;
+        assert_eq!(rig.health().await.damage_found, u64::from(!ends));
+    }
 }

@@ -48,9 +48,9 @@ impl Pace {
 }
 
 impl Servers {
-    /// The server that this process's writers have last found late, if that was `since` then.
-    pub fn late_since(&self, since: Duration) -> Option<ServerId> {
-        self.placement.lock().late_since(since)
+    /// The server that this process's writers go round, for having lately been late.
+    pub fn late(&self) -> Option<ServerId> {
+        self.placement.lock().late(self.host.now())
     }
 
     /// Takes another process's word that `server` is late.
