@@ -157,6 +157,11 @@ impl GroupWrite {
         self.stored[index].is_none()
     }
 
+    /// Whether several writes of the stripe at `index` are outstanding.
+    pub fn is_raced(&self, index: usize) -> bool {
+        self.outstanding[index] > 1
+    }
+
     fn unstored(&self) -> impl Iterator<Item = usize> {
         (0..self.stored.len()).filter(|index| self.awaits(*index))
     }

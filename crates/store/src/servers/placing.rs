@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::{AbortHandle, BoxFuture, OptionFuture, abortable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use sheaf_core::hedge::{GroupWrite, WriteAction};
@@ -24,6 +24,8 @@ pub struct Placing<'a> {
     group: GroupWrite,
     began: Duration,
     awaited: Vec<(usize, ServerId)>,
+    /// The writes that were begun beside another of the same stripe.
+    hedges: Vec<(usize, AbortHandle)>,
     /// Those that have been made, and are not stored yet.
     pub stripes: Vec<Option<HeldStripe>>,
     pub pending: FuturesUnordered<BoxFuture<'a, EndedWrite>>,
@@ -38,6 +40,7 @@ impl<'a> Placing<'a> {
             group: GroupWrite::new(count, beside, timeouts::lone_stripe_hedge(cluster), began),
             began,
             awaited: Vec::new(),
+            hedges: Vec::new(),
             stripes: (0..count).map(|_| None).collect(),
             pending: FuturesUnordered::new(),
         }
@@ -56,7 +59,13 @@ impl<'a> Placing<'a> {
             ));
         };
         let write = self.writer.write(server, stripe.clone());
-        self.pending.push(write.map(move |stored| (index, stored)).boxed());
+        if self.group.is_raced(index) {
+            let (write, handle) = abortable(write);
+            self.pending.push(write.map(move |stored| (index, stored.unwrap_or(Ok(None)))).boxed());
+            self.hedges.push((index, handle));
+        } else {
+            self.pending.push(write.map(move |stored| (index, stored)).boxed());
+        }
         self.awaited.push((index, server));
         Ok(())
     }
@@ -67,6 +76,9 @@ impl<'a> Placing<'a> {
 
     pub fn finished(&mut self, index: usize, stored: Option<Stripe>) -> Result<(), SheafError> {
         self.free_if_stored(index, stored);
+        // The group may yet wait seconds for another stripe, and a needless copy would reach the disk meanwhile.
+        let is_needless = |(copied, _): &mut (usize, _)| stored.is_some() && *copied == index;
+        self.hedges.extract_if(.., is_needless).for_each(|(_, hedge)| hedge.abort());
         self.group.finished(index, stored, self.writer.servers().host.now())
     }
 
