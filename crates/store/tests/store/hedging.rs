@@ -1,6 +1,7 @@
 //! A stripe that is late is had elsewhere, without any help from the server that is late.
 
 use std::sync::mpsc;
+use std::time::Duration;
 
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, LostParts};
@@ -16,6 +17,25 @@ async fn a_read_of_one_stripe_is_hedged() {
     let blob = rig.put(0).await;
     rig.disk(server_of(&blob, 0)).hang_secretly();
     rig.within(SUSPECT_AFTER / 2, rig.check(&blob, 100)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_has_become_needless_is_withdrawn_before_its_group_ends() {
+    let usual = Rig::new(11, 1).put(0).await;
+    let (rig, all) = (Rig::new(11, 1), (0..11).map(ServerId));
+    let spares = all.clone().filter(|id| usual.stripes().all(|it| it.server != *id));
+    let (slow, hung) = (server_of(&usual, 0), server_of(&usual, 1));
+    spares.clone().chain([slow, hung]).for_each(|id| rig.disk(id).hang_secretly());
+    let recover = async {
+        // By then both stripes have been sent once more.
+        rig.host.sleep(Duration::from_millis(250)).await;
+        rig.disk(slow).recover();
+        rig.host.sleep(Duration::from_millis(50)).await;
+        spares.for_each(|id| rig.disk(id).recover());
+    };
+    let (blob, ()) = futures::future::join(rig.put(0), recover).await;
+    assert!(server_of(&blob, 0) == slow && server_of(&blob, 1) != hung);
+    assert_eq!(all.map(|id| rig.disk(id).stripe_count()).sum::<usize>(), 9);
 }
 
 #[tokio::test(start_paused = true)]
