@@ -196,3 +196,4 @@ Older entries use words that the code has since dropped:
 | [recorded-checks](recorded-checks.md) | What the recorded check found, before and after those fixes |
 | [rows-outside-the-check](rows-outside-the-check.md) | The tests of the promises that it does not reach, other projects' tests, and chaos |
 | [no-phases](no-phases.md) | Reading a save back while it is written, and carrying it on across a server's restart |
+| [long-queues](long-queues.md) | What a fault costs the next save: a scrub, needless copies, and a rebuild that began late |

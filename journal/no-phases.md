@@ -82,6 +82,8 @@ These were reasoned, and not built.
 
 ## Still failing
 
+Both forms have since been [traced and fixed](long-queues.md). The guess about the second was wrong.
+
 Seed 32 of `long-queues`: the save after a disk has begun to crawl takes 1.05 s more than a healthy one, where 1 s is allowed. The crawling server has three parts. Its hedge can begin only once the others have read back,
 and with its new round it takes 0.57 s. A shorter wait for a server that writers have found late did not change that seed. Other builds showed it in two seeds, with up to 1.28 s.
 
