@@ -16,7 +16,7 @@ import time
 import traceback
 import uuid
 from collections import namedtuple
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import numpy as np
@@ -288,6 +288,19 @@ def send(pid, number):
     if not is_gone(pid):
         with suppress(ProcessLookupError):
             os.kill(pid, number)
+
+
+@contextmanager
+def mounted(*how):
+    """`mount HOW... DIRECTORY`, which needs root."""
+    require_root("mount a disk")
+    place = SCRATCH / f"mount-{new_name()}"
+    place.mkdir()
+    run("mount", *how, place)
+    try:
+        yield place
+    finally:
+        attempt("umount", "--lazy", place)
 
 
 def read_or_empty(path):

@@ -1,10 +1,10 @@
 #!/usr/bin/python3
 """Promises 26 and 34: the ranks share the copy of a flat file's close. Whichever of their calls fails, the file gets every byte, and a
 write that may still land cannot reach it. In memory, a copy that finds no room fails the close, and ends no rank."""
-from steps import *
+from pathlib import Path
 
-sys.path.insert(0, str(HERE.parent / "folder"))
-from trap import mounted
+import numpy as np
+from steps import Folder, MiB, Steps, descendants, fault, mounted, read_or_empty, require, take, verdict
 
 EACH = 8 * MiB
 

@@ -1,10 +1,10 @@
 #!/usr/bin/python3
 """Promises 10 and 34: a model reopens a flat file for each record. Where files can share blocks, a close takes room for little more than
 what has changed. Every version still has just its own bytes, and rot in shared blocks is not inherited."""
-from steps import *
+import os
+import re
 
-sys.path.insert(0, str(HERE.parent / "folder"))
-from trap import mounted
+from steps import SCRATCH, Folder, MiB, mounted, require, run, take, verdict
 
 FIRST, RECORD = 48 * MiB, MiB + 100
 
@@ -40,7 +40,7 @@ with mounted("-o", "loop", disk) as place:
     expected = bytearray(b"a" * FIRST)
     expected[20000000:20000018] = b"q" * 9 + b"z" * 9
     before, versions = used(place), [(open(place / "f", "rb"), bytes(expected))]
-    for letter, ranks in zip("bcd", [1, 2, 4]):
+    for letter, ranks in zip("bcd", [1, 2, 4], strict=True):
         steps = [f"0: write f 4 4 {letter}", f"0: write f 30000000 1 {letter}", f"0: write f {len(expected)} {RECORD} {letter}"]
         require(update(folder, steps, ranks), "a close failed")
         expected[4:8], expected[30000000:30000001] = letter.encode() * 4, letter.encode()

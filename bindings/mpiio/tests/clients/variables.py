@@ -12,7 +12,7 @@ import sys
 import mpi4py
 
 mpi4py.rc.thread_level = sys.argv[3]
-from mpi4py import MPI
+from mpi4py import MPI  # noqa: E402
 
 NEW = MPI.MODE_CREATE | MPI.MODE_RDWR
 world = MPI.COMM_WORLD
