@@ -893,3 +893,4 @@ The new forms have had no second reader.
 | `more_pieces_than_can_be_listed_still_add_up_to_a_whole_save` | Its second reader missed the reordered saves. They are back, and must be whole in another job's file. In a file that the job has made they must be in doubt, by [the rule](provisional-closes.md#a-file-that-grows) | stricter |
 | `restart_of_all_servers_leaves_no_room_for_a_save` | Its second reader found that it could end either way, and that its pacing need not fire. The disks are now slow from the first kill, and the other eight servers end once the save has begun to do without the first two. So it showed its bug in 8 runs of 8. [That is fixed](bugs/restart-of-all-servers-leaves-no-room-for-a-save.md), so it must hold, and its pacing must fire | stricter |
 | `two_short_outages_in_turn_leave_no_room` | **Its change in a0f07415 had made it blind**, says its second reader. In three runs of three the save ended about half a second before the second outage. Reads now have half the rate of writes, and it misses if the save has ended before either outage. It held in four runs of four, with saves of 77 s | stricter: both outages fall in the read-back again |
+| those two, and `one_rolling_restart_leaves_no_room` | They judged how much of the second save was written by the growth of the disks' use. But the first save can leave a tenth more, from tasks that lost a race, which is freed meanwhile. So `restart_of_all_servers_…` missed in 2 of 80 set-ups. They now add up that call's own objects | the same thresholds |

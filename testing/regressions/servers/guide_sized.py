@@ -1,13 +1,12 @@
 """Ten servers, each on a disk of its own with just the room that docs/deploy.md asks for."""
 import json
 import os
-import shutil
 import signal
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from by_hand import Site, hosts
-from kit import SCRATCH, MiB, attempt, eventually, may_not_fire, require, require_root, run, shim
+from kit import SCRATCH, MiB, attempt, eventually, found_in, may_not_fire, require, require_root, run, shim
 
 SERVERS = hosts("server-", 10)
 # While the first of these files exists, disks that are `paced` are slow. The second appears at the first slow read.
@@ -37,8 +36,13 @@ class GuideSizedSite(Site):
     def are_all_up(self):
         return all(process["up"] for process in json.loads(self.store.sheaf("status", "--json").stdout)["processes"])
 
-    def used_bytes(self):
-        return sum(shutil.disk_usage(self.data(host)).used for host in SERVERS)
+    def bytes_of_call(self, call):
+        """The room that its objects take. The disks' use would not tell, since what an earlier call has wasted is freed meanwhile."""
+        total = 0
+        for path in found_in(self.dir / "data", f"server-*/{'?' * 16}-{call}-*"):
+            with suppress(FileNotFoundError):
+                total += path.stat().st_blocks * 512
+        return total
 
     def end_server(self, number, how=signal.SIGKILL):
         self.signal(how, SERVERS[number])

@@ -18,9 +18,8 @@ with guide_sized_site(SIZE, keep=1, **paced(2.5)) as site, Job(site.store, RANKS
     require(job.save(load, "f", 1).status == OK, "the first save failed")
     job.call("fill", 2)
     PACED.touch()
-    before = site.used_bytes()
     job.start("write", "f", 2)
-    require(eventually(lambda: site.used_bytes() - before > 1.125 * SIZE / 2, 120), "the save was not caught halfway")
+    require(eventually(lambda: site.bytes_of_call(2) > 1.125 * SIZE / 2, 120), "the save was not caught halfway")
     for server in [] if CONTROL else range(len(SERVERS)):
         site.end_server(server, signal.SIGTERM)
         site.start_server(server)

@@ -16,7 +16,7 @@ held = SCRATCH / "held"
 
 
 def have_the_others_synced():
-    is_written = site.used_bytes() - before >= 1.125 * SIZE
+    is_written = site.bytes_of_call(2) >= 1.125 * SIZE
     return is_written and not any(found_in(site.data(host), "*.open") for host in SERVERS[UNSYNCED:])
 
 
@@ -29,17 +29,16 @@ with guide_sized_site(SIZE, keep=1, **paced(2.5, "held_seal.c")) as site:
     require(eventually(site.are_all_up, 60), "a server did not come back")
     with Job(site.store, patience=300) as job:
         require(job.save(load, "f", 1).status == OK, "the first save failed")
-        before = site.used_bytes()
         held.touch()
         job.start("write", "f", 2)
         require(eventually(have_the_others_synced, 30), "the save was not written and synced")
         restarting = range(1 if CONTROL else len(SERVERS))
         PACED.touch()
-        written = site.used_bytes()
+        written = site.bytes_of_call(2)
         for server in restarting[:UNSYNCED]:
             site.end_server(server)
         # If no quorum were left by then, the save would only wait.
-        require(eventually(lambda: site.used_bytes() >= written + MiB, 60), "the save did not begin to do without them")
+        require(eventually(lambda: site.bytes_of_call(2) >= written + MiB, 60), "the save did not begin to do without them")
         for server in restarting[UNSYNCED:]:
             site.end_server(server)
         held.unlink()

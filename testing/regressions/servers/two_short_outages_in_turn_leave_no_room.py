@@ -19,10 +19,9 @@ with guide_sized_site(SIZE, keep=1, **disks) as site, Job(site.store, RANKS, NOD
     require(job.save(load, "f", 1).status == OK, "the first save failed")
     job.call("fill", 2)
     PACED.touch()
-    before = site.used_bytes()
     job.start("write", "f", 2)
     require(eventually(READ_BEGUN.exists, 120), "the read-back did not begin")
-    require(eventually(lambda: site.used_bytes() - before > SIZE, 120), "the save was not nearly written")
+    require(eventually(lambda: site.bytes_of_call(2) > SIZE, 120), "the save was not nearly written")
     for server in [2] if CONTROL else [2, 7]:
         require(site.store.kept() == {"f": [1]}, "the save has ended before an outage")
         site.end_server(server)
