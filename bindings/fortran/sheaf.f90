@@ -1130,6 +1130,7 @@ contains
     call run_add_fields(this, this%layout, run)
     call resize(this%added, this%adds)
     if (present(lent)) then
+      call make_room(this%layout, size(lent))
       do at = 1, size(lent)
         call enter(this%layout, lent(at), LENT_TO_CALL, layout%c_order, ignored)
       end do
@@ -1430,7 +1431,7 @@ contains
       end do
     end if
 
-    call make_room(layout)
+    call make_room(layout, 1)
     bucket = bucket_of(new, size(layout%buckets))
     at = layout%buckets(bucket)
     do while (at /= 0)
@@ -1464,16 +1465,17 @@ contains
       all(listed%array%start == given%array%start .and. listed%array%count == given%array%count)
   end function
 
-  ! Makes room for one more variable. Doubling keeps the time linear in their number.
-  recursive subroutine make_room(layout)
+  ! Makes room for `more` variables. Doubling keeps the time linear in their number.
+  recursive subroutine make_room(layout, more)
     class(sheaf_layout), intent(inout) :: layout
+    integer, intent(in) :: more
     type(variable), allocatable :: longer(:)
     integer :: at, bucket
     if (allocated(layout%variables)) then
-      if (layout%length < size(layout%variables)) return
+      if (layout%length + more <= size(layout%variables)) return
       deallocate(layout%buckets)
     end if
-    allocate(longer(2 * layout%length + 1))
+    allocate(longer(2 * layout%length + more))
     allocate(layout%buckets(size(longer)), source=0)
     do at = 1, layout%length
       longer(at) = layout%variables(at)

@@ -75,11 +75,14 @@ class Python(ClusterTest):
         self.assertEqual(list(sheaf.load("f", 1, ["i2"])), ["i2"])
 
     def test_plain_blocks_take_no_python_and_mean_what_others_do(self):
+        # Arrays over the memory of ctypes name the machine's byte order in their buffers.
+        spelt_out = [np.dtype(type).newbyteorder(sys.byteorder) for type in ("i8", "f8", "c16")]
+
         def blocks(cells):
             halos = {"C": [(1, 0), [2, 1]], "F": 1}
             return {
                 f"{type}-{order}": sheaf.Block(np.array(cells, type, order=order), [9, 8], (np.int64(3), 2), halo, order)
-                for type in [*TYPES, "f2", "?", "q", "Q"]
+                for type in [*TYPES, "f2", "?", "q", "Q", *spelt_out]
                 for order, halo in halos.items()
             }
 

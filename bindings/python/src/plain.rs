@@ -74,10 +74,13 @@ fn halo_of(halo: &Bound<'_, PyAny>, axes: usize) -> Option<(Vec<u64>, Vec<u64>)>
 
 fn element_of(memory: &PyUntypedBuffer) -> Option<Element> {
     use ElementType::{Bool, Float, SignedInteger, UnsignedInteger};
-    let element = match (memory.format().to_bytes(), ElementType::from_format(memory.format())) {
+    let own_order = if cfg!(target_endian = "little") { b'<' } else { b'>' };
+    let format = memory.format().to_bytes();
+    let letters = format.strip_prefix(&[own_order]).unwrap_or(format);
+    let element = match (letters, ElementType::from_format(memory.format())) {
         (b"Zf", _) => Element::Complex64,
         (b"Zd", _) => Element::Complex128,
-        // Anything longer names a byte order, or is a text or a record.
+        // Anything longer has the other byte order, or is a text or a record.
         ([_, _, ..] | b"s" | b"c", _) => return None,
         (_, Bool) => Element::Bool,
         (_, SignedInteger { bytes: 1 }) => Element::Int8,
