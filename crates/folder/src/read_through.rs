@@ -123,3 +123,66 @@ pub(super) async fn read_entry(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use sheaf_core::Status;
+    use sheaf_core::folder::Format;
+    use sheaf_core::strands::Cores;
+
+    use super::*;
+    use crate::testing::{STRIPE, TempFolder, extents, object, put_window};
+
+    /// A segment whose windows have so many stripes each.
+    async fn segment_of(temp: &TempFolder, serial: u32, windows: &[u64]) -> Arc<Segment> {
+        let writer = temp.writer(object(serial), Format::Segments);
+        let (mut entries, mut start) = (Vec::new(), 0);
+        for stripes in windows {
+            entries.push(put_window(&*writer, 1, extents(&[(start, stripes * STRIPE)])).await);
+            start += stripes * STRIPE;
+        }
+        writer.finish(&entries, &[]).await.unwrap()
+    }
+
+    #[test]
+    fn damage_to_any_stripe_is_found_when_portions_are_read_side_by_side() {
+        let temp = TempFolder::new();
+        temp.run(async {
+            let segment = segment_of(&temp, 0, &[1, 1, 8, 3, 1, 2, 5, 1]).await;
+            let path = temp.path_of(object(0));
+            let bytes = std::fs::read(&path).unwrap();
+            let file = std::fs::File::options().write(true).open(path).unwrap();
+            let cores = ReadingCores { host: temp.host(), turns: Some(Semaphore::new(3)) };
+            for at in (STRIPE - 1..segment.bytes).step_by(STRIPE as usize) {
+                file.write_all_at(&[!bytes[at as usize]], at).unwrap();
+                let read = cores.read_through(&temp.reader(), &segment).await;
+                assert_eq!(read.map_err(|error| error.status), Err(Status::Corrupt), "{at}");
+                file.write_all_at(&[bytes[at as usize]], at).unwrap();
+            }
+            let reader = temp.reader();
+            cores.read_through(&reader, &segment).await.unwrap();
+            assert_eq!(reader.traffic(), segment.bytes + segment.index.length());
+        });
+    }
+
+    #[test]
+    fn much_is_read_on_the_cores_that_ranks_have_lent() {
+        let temp = TempFolder::new();
+        temp.run(async {
+            let little = [segment_of(&temp, 0, &[STRIPES_TO_SPREAD - 1]).await];
+            let much = [segment_of(&temp, 1, &[STRIPES_TO_SPREAD]).await];
+            let turns = |cores: ReadingCores| cores.turns.map(|turns| turns.available_permits());
+            assert_eq!(turns(temp.folder.cores_for_root(&much)), None);
+
+            let ranks = |count| Vec::from_iter((0..count).map(|first| Cores { first, count: 1 }));
+            for (count, of_root, of_task) in [(12, 12, 2), (128, MOST_PORTIONS_AT_ONCE, 6)] {
+                temp.host().borrow_cores(temp.host().cores(), ranks(count));
+                assert_eq!(turns(temp.folder.cores_for_root(&little)), None);
+                assert_eq!(turns(temp.folder.cores_for_root(&much)), Some(of_root));
+                assert_eq!(turns(temp.folder.cores_for_task(&much)), Some(of_task));
+            }
+        });
+    }
+}
