@@ -134,6 +134,7 @@ Older entries use words that the code has since dropped:
 | [file-names](file-names.md) | One file has one name, and a staged restart is never taken for nothing |
 | [settings](settings.md) | Settings are read in one place, as people type them |
 | [launchers](launchers.md) | Launches never mix, and numbered processes are never each alone |
+| [every-core](every-core.md) | Ranks always offer their cores: in the background, and for what is read only to be checked. Python's plain blocks are described natively |
 | [background](background.md) | A save in the background is the ordinary call, on a thread |
 | [mpiio](mpiio.md) | An open file is a hidden draft, which the close commits |
 | [mpiio-small-calls](mpiio-small-calls.md) | Each rank gathers its writes and stores its own segments, so a write is not a commit |

@@ -46,3 +46,5 @@ with them, in runs that alternated with 155, 145 and 204 ms without; two earlier
 taken 121 and 44 ms. The likely cause is that the kernel stops to compact memory when a busy machine
 has none in large pieces. Later snapshots were no faster. So the mapping has small pages, and is
 populated in one call: 95 and 78 ms.
+
+Snapshots have since taken huge pages again, a step at a time and only while they are faster, and they leave out halos. [Every core](every-core.md#the-snapshot) has that.

@@ -877,7 +877,7 @@ A read of the disk does not say who asked for it. So a byte that only a scrub or
 
 | test | verdict | why |
 | --- | --- | --- |
-| `strands::only_a_rank_that_waits_and_has_many_bytes_writes_its_own`, now `only_a_rank_that_has_many_bytes_writes_its_own_in_the_background_too` | as strict | It required that a rank which saves in the background writes no strand, which [was the fault](background.md). It now requires that it does. The rank with one piece still must not |
+| `strands::only_a_rank_that_waits_and_has_many_bytes_writes_its_own`, now `only_a_rank_that_has_many_bytes_writes_its_own_in_the_background_too` | as strict | It required that a rank which saves in the background writes no strand, which [was the fault](every-core.md). It now requires that it does. The rank with one piece still must not |
 
 `bearable` has a fifth case, and 125 seeds in place of 100, so that each case has as many as before.
 

@@ -2,7 +2,7 @@
 //!
 //! Huge pages come several times as fast as small ones, unless the kernel has to compact memory to find them.
 //! Then they can take twenty times as long. So they are asked for a step at a time, for as long as that pays.
-//! journal/background.md has the numbers.
+//! journal/every-core.md has the numbers.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
