@@ -87,3 +87,17 @@ The seeds that are named are those of da1aa088, on which the whole suite failed 
 | `old-disk`: 1000979, with those two fixes | One swap failed as the root recorded its run, which started its 22 s. The next try spent 4 s on a silent server while the catalog was well, so an outage of 19 s ended the join. The root's reads time outages rightly, but prolonged the recording only once one had ended | They prolong it as soon as one of them fails | the case `BlipAndOutage` of `bearable`, which fails 20 of its 125 seeds without the fix |
 
 For the first, the root could instead have written its rendezvous again after every restart of the catalog. But then the root of a dead job that is still waiting would take the name from its successor.
+
+### Its sweeps
+
+Each began at a seed of 1,000,000 or more, on a crowded machine.
+
+| tree | seeds | processor seconds | what failed |
+| --- | --- | --- | --- |
+| de6ec95e, with the first two fixes | 38,300 of 24 scenarios, of which 13,000 roll the catalog back and 11,000 are `jobs`, `drafts` or `retiring` | 7,070 | seed 1000979 above |
+| the same with the third | 3,000 of `old-disk`, and 500 of `shortages` | 930 | none |
+| 80e1b90d | 21,550 of folders and of scripted scenarios | 1,430 | 1 of 400 in `late-ends`, for the aggregator that crawls, which is an open bug |
+| 98cd5ff9 | 16,700 on servers, of which 3,000 are `late-ends` | 2,600 | none |
+
+So 80,000 seeds found one new cause, and no loss. That is too few to show that the rate has fallen from two in the suite's 89,000.
+The timed scenarios and those of long calls were not swept. A profile of `old-disk`, at 0.28 s a seed, has no function above 4%, and the allocator takes 14%.
