@@ -64,7 +64,18 @@ A guess is that they delay packets or acknowledgements so that BBR paces a link 
 - It does not grow steadily from a job's first restart to its fourth.
 - A job with `SHEAF_LOG=sheaf_requests=trace` had not ended after over a minute, and was stopped. Whether Sheaf or the script around the rig hung is not known. A job that removes nothing was not run.
 
-The next step is to take away `MSG_MORE` alone, whose gain was never measured, and then the wake mark alone.
+Each was then taken away alone, on an idle machine. A figure is the median of one job's three restarts or saves.
+
+| | restart, s | save, s | a server's s/GB in the save |
+| --- | --- | --- | --- |
+| as it was | 1.35, 1.26 | 1.54, 1.57 | 1.39, 1.41 |
+| no `MSG_MORE` | 1.14, 1.08 | 1.39, 1.58 | 1.30, 1.45 |
+| no wake mark | 1.01, 0.99 | 1.50, 1.52 | 1.42, 1.46 |
+| neither | 1.05 | 1.62 | 1.61 |
+| **a mark of 256 KiB at most**, in place of 1 MiB | 0.98 | 1.59 | 1.40 |
+
+So the guess was wrong: `MSG_MORE` is the smaller part, and the mark the larger. The lower mark was kept, on the strength of one job and of the two without any. It still spares three wakings in four.
+On a slow link it wakes a reader four times for each stripe, in place of once. That cost was not measured.
 
 ## What each change gains
 

@@ -1,7 +1,7 @@
 //! How many bytes a TCP socket must hold before its reader is woken.
 //!
 //! A stripe arrives in packets of at most 64 KiB, and waking for each costs more than copying it. So a reader
-//! that awaits a long run of bytes sleeps until they are there. See journal/processor-time.md.
+//! that awaits a long run of bytes sleeps until many are there. See journal/processor-time.md.
 
 use std::io;
 use std::pin::Pin;
@@ -15,8 +15,9 @@ use super::sys;
 
 /// A read this long must be for bytes that the other end is sure to send, and not for reading ahead.
 pub const LONG_READ: usize = 96 << 10;
-/// The kernel makes room for as many bytes as the mark, and no budget knows of those.
-const HIGHEST: usize = 1 << 20;
+/// With a whole stripe as the mark, a restart waited in TCP under BBR, and took a third longer. The kernel also
+/// makes room for as many bytes as the mark, and no budget knows of those.
+const HIGHEST: usize = 256 << 10;
 /// The mark of a new socket, which is any byte at all.
 const ANY: usize = 1;
 
