@@ -88,7 +88,7 @@ Each figure is the median of the three runs in milliseconds, with their range. A
 | | ADIOS2 | 65 (51–141) | 58 (49–85) | 69 (67–69) | 154 (149–154) |
 
 **Long rows are no slower, but a restart of short runs on other ranks is.** It takes 1.4 times as long for the 400 variables, 1.7 to 2.0 times by a map of single cells, and 4.9 times as plain pieces of 8 bytes.
-No two of those ranges overlap. The sums of processor time above did not show it. It was not profiled, and the two commits differ in more than layouts.
+No two of those ranges overlap. The sums of processor time above did not show it. [Sheets](sheets.md) have the cause, and mended it.
 
 A later save of single cells is 10 to 14 times as fast as it was. Still, only one of these aims is met. Each is a time over ADIOS2's.
 
