@@ -25,7 +25,11 @@ A node has one copier unless the folder is local, because on Lustre the writers 
 | `flat`, old | 4,689 (4,737) | 3,818 (4,240) |
 | `flat`, shared | 3,131 (3,133) | 3,248 (3,274) |
 
-So the copy in memory fell from about 2,250 to 690. The rest is the writing of the draft, which had yet to be made fast.
+So the copy in memory fell from about 2,250 to 690. The rest is the writing of the draft, which had yet to be made fast. With that, the save was still 2.2 times ROMIO's in memory and 2.7 on the disk, against a target of 0.8.
+The copy was not timed on an idle machine together with [held writes](held-writes.md), nor with 400 variables. On a loaded one, a profile of 2 GB over their 32 layers had 0.4 s of checksums in all ranks,
+and over 4 s in the kernel's faults and fresh pages. So larger windows, which would fetch less twice, were not tried.
+
+On a disk the bytes pass three times, where ROMIO's pass once: the draft is written and synced, read past the cache, and written again. The next thing to try is a flat file's draft that stays in the page cache of a local disk.
 
 **A wrong step.** The first version announced "no order" by broadcasting no bytes. An empty vector's address is 1, which is Open MPI's `MPI_IN_PLACE`, so every close aborted there, and none under MPICH.
 
@@ -81,5 +85,5 @@ That alone is 3.7 times `dd`. The kernel also asks for only 128 KiB at a time, s
 
 ## A layer under the wrong MPI
 
-The layer brings its own MPI's library with it, so both are loaded. `MPI_Init` now asks which one its caller is linked to, and ends the job if only one of that and the layer is Open MPI's.
+The layer brings its own MPI's library with it, so both are loaded. Programs aborted on an invalid argument or communicator, or with SIGSEGV. `MPI_Init` now asks which one its caller is linked to, and ends the job if only one of that and the layer is Open MPI's.
 Libraries that share MPICH's interface still pass.
