@@ -2,7 +2,7 @@
 
 **The problem.** An address on a CUDA device ended the program with `SIGSEGV` and no message. Models that keep their state on GPUs have to copy all of it to the host first.
 
-**What ships is a refusal.** Saving straight from a device was built, and passes its tests against a stand-in for the driver. But it has never run on a GPU: an H200 was asked for four times, and none could be started.
+**What ships is a refusal.** Saving straight from a device was built, and passes its tests against a stand-in for the driver. But it has never run on a GPU: an H200 was asked for every twelve minutes for an hour, and none could be started.
 If the driver differs from the stand-in in when a copy waits for a kernel, the result is a wrong checkpoint with good checksums. So the commit "Save and load straight from a GPU's memory" is in the history, and the next one takes it out.
 
 **There are no figures.** These targets are all unmeasured:
