@@ -40,3 +40,40 @@ The first version left a segment's index as large as for independent writes. Eig
 took 575 MB in `stored/many_open_files_exceed_the_memory_limit`. Held segments now end sooner, so that all ranks' indexes at one offset stay under that limit.
 That left 166 MB of the 160 allowed, since each tiny read now fetched a block from each of eight layers. A heap profile showed no leak, but much turnover of those blocks.
 So a small write whose runs average 16 bytes or less goes to the overlay as before, which joins them. **Many variables of such runs still cost a revision for each 512 KiB.**
+
+Others found two more faults. We had met the first ourselves, and missed it because our way of running the tests dropped their status.
+
+- **A folder never freed what held writes had overwritten** before the close, so eight passes took eight times the room. It keeps a rank's segments, since that rank may add them
+  again after an error. A generation of the overlay is never added twice, so held segments now have serial numbers of their own, and are freed. A large write into what the draft has is added at once.
+- **A read that could not collect the held writes failed the close**, although no byte was lost. That step now comes before any that moves the reader's own writes, and a holder keeps its buffer if it cannot get a window.
+  A holder that cannot store its bytes for 25 s still loses them, as with independent writes. So does a sync or a collective read that fails.
+
+## Where it stands
+
+`bench/yardsticks/ways` with HDF5 and 32 bound ranks, on an idle machine of 32 cores, at aa7d1ed0 without link-time optimisation. Milliseconds in memory: the median of three runs, and the range.
+The old code was not run again. Its ratios are from an earlier series, at 5ba9d2ef. The changes were not timed apart.
+
+| | ROMIO | `segments` | ratio | before | target |
+| --- | --- | --- | --- | --- | --- |
+| 2 GB: later save | 1,294 (1,286-1,424) | 213 (201-238) | 0.16 | 1.8 | 0.2 |
+| restart | 855 (683-873) | 252 (212-300) | 0.29 | 1.6 | 0.4 |
+| restart on 24 ranks | 592 (573-771) | 1,893 (1,820-1,958) | **3.2** | | |
+| 400 variables: first save | 261 (247-340) | 385 (320-387) | **1.5** | 88 | 0.5 |
+| later save | 245 (220-306) | 277 (237-301) | **1.1** | | 0.5 |
+| restart | 217 (213-232) | 418 (371-471) | **1.9** | | |
+| restart on 24 ranks | 185 (170-189) | 709 (626-772) | **3.8** | | |
+| 8 MB: later save | 11 (8.5-12) | 41 (40-56) | **3.7** | 7 | 2 |
+| restart | 11 (8.5-12) | 33 (30-36) | **3.0** | 4.4 | |
+| 2 GB on a disk, one run: later save; restart | 1,113; 1,018 | 618; 738 | 0.56; 0.72 | 1.1 to 1.4 | 0.6 |
+
+In `flat`, 2 GB took 891 (865-959) to save and 1,624 (1,474-2,090) to restart, and 400 variables 331 (273-348) and 375 (370-455).
+
+**The misses.**
+
+- **400 variables.** Of all cores' samples in a save, over 60% are Open MPI waiting, and no function of Sheaf's reaches 2%. By the code, a variable takes about ten reductions, and each waits for the rank
+  with most rows. The open and the close add about 40 ms. Joining those reductions into two or three is the next step. HDF5's own share of the time was not measured.
+- **Their restart** waits likewise. In a profile of eight ranks, Sheaf's own time went to walking lists of extents: each read compares its pieces with the index of every rank's layer.
+- **8 MB** is the fixed cost of a draft. With four ranks, a trace has over 400 system calls on the folder in the open, 300 in the revision, and 1,100 from the commit to the next open. Nothing was tried there.
+- **2 GB on another grid** was not profiled. Its time suggests the aggregators, on the leader's one core, which now also interleave 32 layers. It may be slower than before.
+
+The exchange and the read caches stay, since more than 64 ranks and tiny pieces still need them. Many variables on more than 64 ranks still cost a save each.

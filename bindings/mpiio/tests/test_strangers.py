@@ -67,3 +67,8 @@ class Strangers(Rig):
 
 class StrangersInFolder(Strangers):
     folder_format = "segments"
+
+    def setUp(self):
+        super().setUp()
+        # Otherwise two ranks store their bytes by themselves, and no leader listens.
+        self.env["SHEAF_COMPRESS"] = "on"

@@ -271,7 +271,12 @@ impl OpenDraft {
         if is_blocked {
             self.stored.store_overlay(comm)?;
         }
-        comm.agree(self.stored.hold(hull, self.buffer.capacity, runs, memory)).map(|()| true)
+        comm.agree(self.stored.hold(hull, self.buffer.capacity, runs, memory))?;
+        // What it has overwritten takes room until then, and beside so many bytes a revision costs little.
+        if cost >= BULK << 20 && hull.start < self.stored.revision().checkpoint.size {
+            self.stored.store_overlay(comm)?;
+        }
+        Ok(true)
     }
 
     /// Publishes what all the ranks of the open have written.
@@ -463,6 +468,11 @@ impl OpenDraft {
             1 => self.write_alone(runs, memory),
             _ => self.write_collective(comm, runs, memory),
         }
+    }
+
+    /// Puts the held writes in the draft, if this rank is about to read some by itself. Its errors lose none.
+    pub fn recall_for_read(&mut self, runs: &dyn Access) -> Result<()> {
+        if self.stored.is_held(runs) { self.stored.store_overlay_alone() } else { Ok(()) }
     }
 
     /// Publishes the writes that a read of `runs` must see, and would not find where they are.

@@ -23,7 +23,8 @@ use sheaf_core::provisional::Written;
 use crate::Result;
 use crate::access::AccessRuns;
 use crate::budget::{self, BudgetUser};
-use crate::buffer::WriteBuffer;
+use crate::buffer::{Append, WriteBuffer};
+use crate::memory::SourceBytes;
 use crate::messages::parse;
 
 /// A call that lies this far from the last begins new segments. Otherwise each rank's would add a layer
@@ -73,8 +74,17 @@ impl OwnBytes {
         moved
     }
 
+    /// The buffer keeps its bytes if there is no memory for a window. To append some twice does no harm.
+    fn flush(&mut self) -> Result<()> {
+        self.loss.clone().map_or(Ok(()), Err)?;
+        let pending = self.buffer.pending();
+        self.appender.append(pending, &SourceBytes(pending.bytes()))?;
+        self.buffer.take();
+        Ok(())
+    }
+
     fn end_segment(&mut self) -> Result<()> {
-        self.moving(|own| own.buffer.flush(&mut own.appender).map(|()| own.appender.end_segment()))
+        self.flush().map(|()| self.appender.end_segment())
     }
 
     /// Makes all its bytes durable. It keeps the segments, since whoever has asked may not add them to the draft.
@@ -103,11 +113,17 @@ impl HeldPart {
     }
 }
 
+/// The answer of a rank that cannot start a thread for [`HeldPart::answer`].
+pub fn answer_without_a_thread() -> Vec<u8> {
+    let why = "another rank holds writes that are needed, and cannot start a thread to store them";
+    encode(&Result::<Option<Segments>>::Err(Status::NoMemory.because(why)))
+}
+
 impl BudgetUser for HeldPart {
     fn give_back(&self) {
         if let Some(own) = self.0.try_lock().as_deref_mut().and_then(Option::as_mut) {
-            // Whoever next uses the part gets the error.
-            own.moving(|own| own.buffer.flush(&mut own.appender)).ok();
+            // An error that lasts comes again when the part is finished.
+            own.flush().ok();
         }
     }
 }

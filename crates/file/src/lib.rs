@@ -59,7 +59,7 @@ pub use self::deleting::{delete, note_under_name};
 pub use self::draft::OpenOptions;
 pub use self::endings::{awaits_good_end, end_well};
 pub use self::file::OpenFile;
-pub use self::held::{ConnectHolders, HeldPart, Holders};
+pub use self::held::{ConnectHolders, HeldPart, Holders, answer_without_a_thread};
 pub use self::holdings::Peers;
 pub use self::incomplete::{Incomplete, find_incomplete};
 pub use self::news::Counter;

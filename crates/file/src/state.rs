@@ -434,6 +434,7 @@ impl FileState {
         if !writes {
             if comm.size == 1 {
                 self.hear_news();
+                self.draft.recall_for_read(&access)?;
             }
             self.move_writes(|draft| draft.publish_for_read(comm, &access))?;
             return Ok(self.draft.read(comm, &access, memory)?);

@@ -247,6 +247,16 @@ impl StoredBytes {
         self.add_all(comm, PublishStatus::default(), PublishGoal::Stored)
     }
 
+    /// The same, for this rank by itself, whose own writes stay where they are. So an error loses no write.
+    pub fn store_overlay_alone(&mut self) -> Result<()> {
+        let stored = self.change_alone(false).and_then(|change| match change.overlay {
+            Some(_) => self.adopt_from(Comm::ALONE, |it| it.apply(change)),
+            None => Ok(()),
+        });
+        // The revision may have been made all the same.
+        stored.inspect_err(|_| self.mark_stale())
+    }
+
     /// Holds this rank's `runs` of a call with this `hull`, in a buffer of that `capacity` and then in segments.
     pub fn hold(
         &mut self,
@@ -258,7 +268,7 @@ impl StoredBytes {
         self.overlay.update(|overlay| overlay.grow(hull.end));
         if self.held.is_empty() {
             let generation = self.overlay.unstored_generation().expect("it has just grown");
-            let appender = Appender::new(self.session, self.access.clone()).among(self.ranks);
+            let appender = Appender::new(self.session, self.access.for_overlay()).among(self.ranks);
             self.held.begin(self.id, generation, capacity, appender);
         }
         self.held.add(hull, runs, memory)

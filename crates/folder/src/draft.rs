@@ -160,6 +160,10 @@ impl Folder {
 }
 
 impl StoredDraft {
+    /// A member's objects from this serial number on belong to a generation of its overlay, which no
+    /// revision takes twice.
+    pub const FIRST_SERIAL_ADDED_ONCE: u32 = 1 << 31;
+
     /// The directory that has all its objects.
     pub fn dir(&self) -> &str {
         &self.dir
@@ -308,13 +312,17 @@ impl StoredDraft {
 
     /// Removes the objects that the revision at `old` needed, and this one does not. No later one can
     /// need them, unless they hold a member's segments, which its ranks may add again after an error.
+    /// Those from [`Self::FIRST_SERIAL_ADDED_ONCE`] on never are.
     pub async fn free_replaced(&self, old: &Root) -> Result<(), SheafError> {
         let Some(newest) = self.record.checkpoints.last() else { return Ok(()) };
         let members = BTreeSet::from_iter(self.record.members());
         let mut replaced = self.folder.objects_of(old).await?;
         // Each manifest lists all the segments, so to keep them would take quadratic space.
         let is_manifest = |object: &ObjectId| old.parts.iter().any(|part| part.object == *object);
-        replaced.retain(|object| is_manifest(object) || !members.contains(&object.attempt.run));
+        let may_return = |object: &ObjectId| {
+            members.contains(&object.attempt.run) && object.serial < Self::FIRST_SERIAL_ADDED_ONCE
+        };
+        replaced.retain(|object| is_manifest(object) || !may_return(object));
         if replaced.is_empty() {
             return Ok(());
         }

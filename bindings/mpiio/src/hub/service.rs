@@ -253,7 +253,9 @@ impl ConnectedRank {
                 let (sender, answer) = tokio::sync::oneshot::channel();
                 // The thread for recalls may be waiting for the file's lock, whose holder waits for this.
                 let work = move || sender.send(held.answer(&value)).ok();
-                thread_builder().name("sheaf-held".into()).spawn(work).ok()?;
+                if thread_builder().name("sheaf-held".into()).spawn(work).is_err() {
+                    return Some(sheaf_file::answer_without_a_thread().into());
+                }
                 return answer.await.ok().map(HubReply::from);
             }
             HubRequest::Idle => {

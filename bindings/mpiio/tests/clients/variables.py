@@ -122,7 +122,7 @@ def main():
     if sys.argv[1] == "0":
         before = files_in_store()
         for _ in range(count):
-            steps.write_rows(len(copy), 500, 150)
+            steps.write_rows(len(copy), 5000, 15)
             world.Barrier()
         if world.rank == 0:
             print(files_in_store() - before)

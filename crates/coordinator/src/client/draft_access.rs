@@ -23,6 +23,7 @@ use sheaf_core::retry::may_pass;
 use sheaf_core::roster::Roster;
 use sheaf_core::{AttemptId, ByteRange, Call, Checkpoint, Epoch, FileName, SheafError, timeouts};
 use sheaf_core::{ObjectId, Rank, RunId, Status};
+use sheaf_folder::StoredDraft;
 use sheaf_net::Backoff;
 use sheaf_store::{Image, SegmentReader, SegmentWriter, WriteOptions};
 
@@ -58,6 +59,7 @@ pub struct DraftAccess {
     dir: String,
     epoch: Epoch,
     serials: Arc<AtomicU32>,
+    first_serial: u32,
     /// Narrower groups take more space, so full servers are worked around only once this is set.
     has_made_room: Arc<AtomicBool>,
     may_retry: bool,
@@ -106,6 +108,7 @@ impl StoreClient {
             shared_domains: Arc::new(ticket.shared_domains.clone()),
             epoch,
             serials: Arc::default(),
+            first_serial: 0,
             has_made_room: Arc::default(),
             may_retry: true,
         }
@@ -121,6 +124,12 @@ impl DraftAccess {
     /// The same access, for a call that has used up its time. Each step is tried once.
     pub fn without_retries(&self) -> Self {
         Self { may_retry: false, ..self.clone() }
+    }
+
+    /// The same access, for segments that are added only as a part of [`DraftChange::overlay`]. A folder
+    /// can free those as soon as they are overwritten.
+    pub fn for_overlay(&self) -> Self {
+        Self { first_serial: StoredDraft::FIRST_SERIAL_ADDED_ONCE, ..self.clone() }
     }
 
     fn attempt<'a>(&self, client: &'a StoreClient) -> Attempt<'a> {
@@ -143,7 +152,7 @@ impl DraftAccess {
 
     /// A writer of a new object. It keeps the servers that the cluster file had at the last look.
     pub fn writer(&self) -> Arc<dyn SegmentWriter> {
-        let serial = self.serials.fetch_add(1, Relaxed);
+        let serial = self.first_serial | self.serials.fetch_add(1, Relaxed);
         let object = ObjectId { attempt: self.owner, epoch: self.epoch, serial };
         let options = WriteOptions {
             dir: self.dir.clone(),
