@@ -853,6 +853,7 @@ None of these had a second reader. See [the review](review-of-the-data-path.md).
 | test | what changed | verdict |
 | --- | --- | --- |
 | `interfaces/stranger_takes_every_permit` | its job has `SHEAF_COMPRESS=on`, since [a large write of two ranks in a folder](held-writes.md) otherwise no longer goes through an aggregator | the same. It still requires that both permits were taken |
+| `stored/briefly_full.c` | it also knows the new name of rank 0's first object, if that has held writes | the same operation fails |
 | `test_strangers.StrangersInFolder` | the same setting, for the same reason | the same. It still requires the leader's two ports |
 | `test_a_hundred_variables_make_a_file_or_two_for_each_rank`, which is new | its rows have 5,000 bytes, for 500 | it had never passed, with 15 files for 8. A segment ends when its index is full, which 15,000 rows did three times |
 

@@ -14,7 +14,9 @@ long fault(struct operation *op) {
         op->file_system->f_type = NFS_SUPER_MAGIC;
         return result;
     }
-    if (!is(op, "write") || !is_on(op, "*-2147483648-0") || (!is_nfs && length_of(op) >= 64 << 10)) return perform(op);
+    /* The objects of held writes are numbered from 2^31. */
+    bool is_first_object = is(op, "write") && (is_on(op, "*-2147483648-0") || is_on(op, "*-2147483648-2147483648"));
+    if (!is_first_object || (!is_nfs && length_of(op) >= 64 << 10)) return perform(op);
     int earlier = writes++;
     if (is_nfs && earlier == 0) return length_of(op);
     if (earlier != is_nfs) return perform(op);
