@@ -868,7 +868,7 @@ The whole suite ran on d3574935. No test was changed for these, and none was tri
 
 ## Two checks that were too wide
 
-Second readers found both. The new forms have had none.
+Second readers found both. The new forms have had [a second reader](#a-second-reading-of-the-last-three-sections) too.
 
 | check | what it allowed | now | verdict |
 | --- | --- | --- | --- |
@@ -876,6 +876,7 @@ Second readers found both. The new forms have had none.
 | `LEADER_DIES_BEFORE_REFUSING` | the death of any node of the lane, at any time, and any outcome | The node must be that job's root, it must die during the call, and the call must end in a refusal | stricter. It still names all 25 of 100 seeds of `death-at-refusal` that fail |
 
 A read of the disk does not say who asked for it. So a byte that only a scrub or a rebuild has read counts as read back. If the read-back then comes, it must still catch the rot.
+
 ## Every core in the background
 
 | test | verdict | why |
@@ -886,7 +887,7 @@ A read of the disk does not say who asked for it. So a byte that only a scrub or
 
 ## Tests that failed by chance, and four that were too wide
 
-The new forms have had no second reader.
+The new forms have had [a second reader](#a-second-reading-of-the-last-three-sections).
 
 | test | what changed | verdict |
 | --- | --- | --- |
@@ -897,3 +898,19 @@ The new forms have had no second reader.
 | `restart_of_all_servers_leaves_no_room_for_a_save` | Its second reader found that it could end either way, and that its pacing need not fire. The disks are now slow from the first kill, and the other eight servers end once the save has begun to do without the first two. So it showed its bug in 8 runs of 8. [That is fixed](bugs/restart-of-all-servers-leaves-no-room-for-a-save.md), so it must hold, and its pacing must fire | stricter |
 | `two_short_outages_in_turn_leave_no_room` | **Its change in a0f07415 had made it blind**, says its second reader. In three runs of three the save ended about half a second before the second outage. Reads now have half the rate of writes, and it misses if the save has ended before either outage. It held in four runs of four, with saves of 77 s | stricter: both outages fall in the read-back again |
 | those two, and `one_rolling_restart_leaves_no_room` | They judged how much of the second save was written by the growth of the disks' use. But the first save can leave a tenth more, from tasks that lost a race, which is freed meanwhile. So `restart_of_all_servers_…` missed in 2 of 80 set-ups. They now add up that call's own objects | the same thresholds |
+
+## A second reading of the last three sections
+
+[A tester](review-of-sheets-and-snapshots.md) who wrote none of these compared each with its form at da1aa088. None is looser. Only the last but two was also run.
+
+| test | verdict | why |
+| --- | --- | --- |
+| the simulator's excuse for rot | stricter | Every server that is now excused was excused before. The check of the checkpoint's own parts is new, and a draft's revision has lost its excuse. Bits are drawn as before |
+| `LEADER_DIES_BEFORE_REFUSING` | stricter | It has three more conditions, and has lost none |
+| `bearable` | as strict | The four old cases have the same times, and on average as many seeds |
+| `no_flipped_bit_of_the_header_…` | stricter | It compares the other arrays of a file that it used to pass over, and a retyped array of the same size |
+| `more_pieces_than_can_be_listed_…` | stricter | It has only gained assertions |
+| `strands::only_a_rank_that_has_many_bytes_…` | as strict | It still asks for an exact list of ranks, and reads every byte. The list has changed with the design |
+| `restart_of_all_servers_leaves_no_room_for_a_save` | stricter, with another timing | It used to be allowed to fail. It no longer ends all ten servers at once, so the tester ran that old timing too, which held in 4 runs of 4 |
+| `two_short_outages_in_turn_leave_no_room` | stricter | Room, outages and verdict are the same. Slower reads keep the second outage in the save, and a save that has ended is a miss |
+| `one_rolling_restart_leaves_no_room` | as strict | Only the measure of "halfway" has changed |
