@@ -57,14 +57,12 @@ async fn load_sheets(
     // Sheets need no list of the ranks', and many of them read the indexes side by side.
     walker.image.borrow_for_indexes(&resources.memory.listings);
     let (walker, lists) = (Arc::new(walker), Arc::new(lists));
-    let knob = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap()); // KNOB
-    let mut pipeline = Pipeline::new(&resources.host, Overlap::AtMost(knob("KF", 1000) as usize));
-    let on_thread = knob("KT", 0) == 1 && walker.image.is_in_memory(walker.range).await?;
-    for range in sheets.ranges(resources.cluster.group_bytes() / knob("KS", 1)) {
+    let mut pipeline = Pipeline::new(&resources.host, Overlap::BY_BUDGET);
+    for range in sheets.ranges(resources.cluster.group_bytes()) {
         // A short one counts for more, so that few are on their way.
         let length = range.len().max(resources.cluster.stripe) as usize;
         let room = resources.memory.windows.reserve(Buffer::footprint(length)).await;
-        pipeline.push(load_sheet(walker.clone(), node, lists.clone(), range, room, on_thread)).await?;
+        pipeline.push(load_sheet(walker.clone(), node, lists.clone(), range, room)).await?;
     }
     pipeline.drain().await?;
     Ok(walker.done())
@@ -76,14 +74,11 @@ async fn load_sheet(
     lists: Arc<NodeLists>,
     range: ByteRange,
     room: Permit,
-    on_thread: bool,
 ) -> Result<(), AggregatorError> {
     let (length, given) = (range.len() as usize, lists.bytes_within(range) as usize);
     let leader = walker.nodes.local(node);
     let buffer = leader.map_or_else(|| Buffer::new(length), |it| it.slot(length, given))?;
-    let own = walker.clone();
-    let fetching = async move { fetch(&own, &Extents::from_iter([range]), buffer.holding(room)).await };
-    let sheet = if on_thread { walker.resources.host.thread(fetching).await } else { fetching.await }?.freeze();
+    let sheet = fetch(&walker, &Extents::from_iter([range]), buffer.holding(room)).await?.freeze();
     walker.resources.host.step(Step::WindowFilled).await;
     let attempt = walker.attempt;
     walker.nodes.ask_local(node, |leader| leader.deal(attempt, &lists, range.start, sheet)).await?;

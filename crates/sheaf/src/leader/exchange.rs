@@ -71,7 +71,7 @@ impl Leader {
         self: Arc<Self>,
         Incoming { request, link, .. }: Incoming<Describe>,
     ) -> Result<(), NoMemory> {
-        if request.extents.len() >= LONG_BATCH && std::env::var("KLATE").is_err() {
+        if request.extents.len() >= LONG_BATCH {
             self.context.host.spread_over_borrowed();
         }
         let Ok(batch) = decode::<Packed>(&request.extents) else {

@@ -103,15 +103,6 @@ impl Image {
         self.indexes.borrow(&self.manifest, spare);
     }
 
-    /// Whether the first bytes that it has in `range` lie in memory, so that reading them takes only a core's time.
-    pub async fn is_in_memory(&self, range: ByteRange) -> Result<bool, SheafError> {
-        let first = self.manifest.layers.iter().find_map(|layer| first_slice(layer, range));
-        let Some(first) = first else { return Ok(false) };
-        let part = self.stretch(first.first_byte()).await?.entries_within(range).next();
-        let Some(part) = part else { return Ok(false) };
-        Ok(self.reader.is_copied(&part.entry.data).await)
-    }
-
     /// How many layers it has. If it has fills, those count as the last.
     pub fn depth(&self) -> usize {
         self.manifest.layers.len() + usize::from(!self.manifest.fills.is_empty())
