@@ -85,7 +85,8 @@ Strands of 250 KB would spread the bytes, but make 32 files of one in every smal
 **A snapshot of 100 MB in 400 variables** is durable after 104 to 131 ms, where the threads take 26 to 46. The model loses about 20 ms, and 8 with the threads. The guess is that each message waits for a time slice on a busy core.
 
 **20 GB** saved five times as slowly for each byte, and restarted at the usual rate. That was the run which lost time to its host, and the yardstick had touched only 24 GB of the machine's memory beforehand, of about 85 that it used.
-It now touches more. The run has not been repeated, and had no row for the limit, so a fault of Sheaf's is not ruled out.
+It now touches more. In three further runs, of 71a6b792, a later save took 3,087, 1,120 and 1,165 ms, beside 2,167, 1,137 and 973 for a file for each rank. The restart took 2,758, 1,390 and 1,337,
+beside 2,389, 1,159 and 1,289. The host was busy in the first. So the cost of a byte is that of 2 GB, and the fivefold was not Sheaf's.
 
 **A restart after five saves of 2%** takes 335 to 392 ms, before and after, where one of a full save takes 138. It cannot use strands.
 
@@ -98,4 +99,13 @@ Saves of 2 GB took 628, 676 and 595 ms, beside 462, 529 and 448 for a file for e
   Each of 32 strands sees a 32nd of the disk's rate, and an idle core, so `auto` finds that it pays.
 - `auto` allows compression three times the time that it spares, since the two overlap. A strand with one window overlaps nothing of its own. And it reads encoded bytes 1 MiB at a time, for lack of room, where it reads plain ones by 4.
 
-The yardstick now has the row `compress=off`. It should be timed on an idle machine before the rule is changed. With all cores busy, when `auto` compresses nothing, Sheaf was still about 130 ms behind in a save of 1 GB, but that is partly its wait for cores.
+Those three runs also had the row `compress=off`. The host disturbed each of them, the first most:
+
+| ms | a later save | its restart |
+| --- | --- | --- |
+| a file for each rank | 635, 587, 1,394 | 534, 500, 384 |
+| `auto` | 668, 701, 615 | 879, 989, 666 |
+| `off` | 1,903, 661, 504 | 537, 602, 502 |
+
+The saves are too uneven to judge. But **`auto` made every restart slower, by 1.3 to 1.6 times**, and without it a restart takes 1.0 to 1.3 times the limit. So the rule should count a restart's cost, and leave alone what shrinks so little. It has not been changed.
+With all cores busy, when `auto` compresses nothing, Sheaf was still about 130 ms behind in a save of 1 GB, but that is partly its wait for cores.

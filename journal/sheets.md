@@ -72,7 +72,7 @@ Each figure is the median of three runs on 24 ranks, on that machine.
 
 **The guess was that smaller sheets would win**, since more are on their way and they fit a cache. They lose where rows are long. That was not profiled, but each segment's read is rounded to blocks of 64 KiB, and each sheet costs a request to each rank.
 
-A thread for each sheet gains up to a third. It is not in the product: it suits only a folder in memory, since its reads follow each other, and it has not been through the simulator. It is the next step.
+A thread for each sheet gains up to a third. It is not in the product: it suits only a folder in memory, since its reads follow each other, and it has not been through the simulator. It is the next step, and is kept in the commit "Try a thread for each sheet, behind settings for trials".
 
 ## What is left
 

@@ -72,7 +72,7 @@ The three faults were an aggregator killed at 15 s, one paused at 23 s, and a se
 - **The steady rate holds, and the tail grows.** Half of the nodes finish a save in the job sooner than at a sixteenth, and with separate aggregators much sooner: at 69 s, against 101. The nodes' tail grows from 4 s to 13 in the job.
 - **Among 217 disks, some stall in every save.** Servers logged four such stalls, one and one. The longest, of about 25 s, was not logged as a hung disk.
 - **A stall of a node's own disk can fail a task.** While one node's disk stood still under its mapped buffers, a task there found six servers "silent for 4s" and gave up. It was granted again, and the restart succeeded. That the one caused the other is inferred.
-- **The catalog's machines are 25 to 39% busy**, without what is stolen, and 28% during `bare`, when no job runs. At a sixteenth it was about 10%. The cause was not traced, and 400 servers may double it.
+- **The catalog's machines are 25 to 39% busy**, without what is stolen, and 28% during `bare`, when no job runs. At a sixteenth it was about 10%. Each idle server reads the catalog's head once a second, and the head lists all servers. On one machine three members then take 0.22, 0.45 and 0.69 of a core for 25, 100 and 217 servers, and send 0.17, 0.8 and 2.7 MB/s. 400 servers may double the load.
   Later, on one busy machine, three idle members together took 12%, 22%, 45% and 69% of a core with 4, 25, 100 and 217 servers, and sent 0.07, 0.17, 0.8 and 2.7 MB/s.
   By the code, each server makes one linearizable read a second, to follow the log. That has the head, whose policy lists every server. So the reads grow with the servers, and their bytes with the square.
 - **0.2's troubles did not return.** In the saves, our own faults caused the only four revocations that were not the end of a race. The first join took 2 s on default time-outs. But 0.2 met them on 771 machines, so this does not rule them out.
