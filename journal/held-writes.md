@@ -41,12 +41,14 @@ took 575 MB in `stored/many_open_files_exceed_the_memory_limit`. Held segments n
 That left 166 MB of the 160 allowed, since each tiny read now fetched a block from each of eight layers. A heap profile showed no leak, but much turnover of those blocks.
 So a small write whose runs average 16 bytes or less goes to the overlay as before, which joins them. **Many variables of such runs still cost a revision for each 512 KiB.**
 
-Others found two more faults. We had met the first ourselves, and missed it because our way of running the tests dropped their status.
+Others found three more faults. We had met the first ourselves, and missed it because our way of running the tests dropped their status.
 
 - **A folder never freed what held writes had overwritten** before the close, so eight passes took eight times the room. It keeps a rank's segments, since that rank may add them
   again after an error. A generation of the overlay is never added twice, so held segments now have serial numbers of their own, and are freed. A large write into what the draft has is added at once.
 - **A read that could not collect the held writes failed the close**, although no byte was lost. That step now comes before any that moves the reader's own writes, and a holder keeps its buffer if it cannot get a window.
   A holder that cannot store its bytes for 25 s still loses them, as with independent writes. So does a sync or a collective read that fails.
+- **Two servers that restarted in turn, within 3 s of a write, made it unreadable**, and a later compaction then lost the save. Its object was still open, and only a close rebuilds such parts.
+  Independent writes have long had that fault, but a collective one was sealed before it returned. Now it is again: on servers, a call that has filled the buffer finishes its segment. That still makes no revision. It was not timed.
 
 ## Where it stands
 

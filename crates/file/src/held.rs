@@ -53,6 +53,8 @@ struct OwnBytes {
     buffer: WriteBuffer,
     appender: Appender,
     finished: Segments,
+    /// A server that restarts discards its open objects, so on servers none stays open between calls.
+    is_on_servers: bool,
     /// Once this is set, some bytes may be missing.
     loss: Option<SheafError>,
 }
@@ -90,8 +92,18 @@ impl OwnBytes {
     /// Makes all its bytes durable. It keeps the segments, since whoever has asked may not add them to the draft.
     fn finish(&mut self) -> Result<Segments> {
         self.end_segment()?;
-        self.moving(|own| own.appender.finish().map(|new| own.finished.extend(new)))?;
+        self.finish_appended()?;
         Ok(self.finished.clone())
+    }
+
+    fn finish_appended(&mut self) -> Result<()> {
+        self.moving(|own| own.appender.finish().map(|new| own.finished.extend(new)))
+    }
+
+    /// Follows whatever may have appended, unless the part is about to be finished.
+    fn rest(&mut self) -> Result<()> {
+        let is_exposed = self.is_on_servers && self.appender.count() > 0;
+        if is_exposed { self.finish_appended() } else { Ok(()) }
     }
 }
 
@@ -123,7 +135,7 @@ impl BudgetUser for HeldPart {
     fn give_back(&self) {
         if let Some(own) = self.0.try_lock().as_deref_mut().and_then(Option::as_mut) {
             // An error that lasts comes again when the part is finished.
-            own.flush().ok();
+            own.flush().and_then(|()| own.rest()).ok();
         }
     }
 }
@@ -164,9 +176,16 @@ impl HeldWrites {
         let account = RunId(!open.0);
         let mut buffer = WriteBuffer::new(account);
         buffer.capacity = capacity;
-        let finished = Vec::new();
-        *self.own.0.lock() =
-            Some(OwnBytes { generation, account, buffer, appender, finished, loss: None });
+        let (finished, is_on_servers) = (Vec::new(), appender.is_on_servers());
+        *self.own.0.lock() = Some(OwnBytes {
+            generation,
+            account,
+            buffer,
+            appender,
+            finished,
+            is_on_servers,
+            loss: None,
+        });
         budget::open(account, Arc::downgrade(&self.own) as _);
     }
 
@@ -185,7 +204,8 @@ impl HeldWrites {
         if is_far {
             own.end_segment()?;
         }
-        own.moving(|own| own.buffer.write(&mut own.appender, runs, memory))
+        own.moving(|own| own.buffer.write(&mut own.appender, runs, memory))?;
+        own.rest()
     }
 
     /// Starts to make this rank's part durable. [`Self::own_segments`] gives any error.

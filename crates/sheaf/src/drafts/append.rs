@@ -105,6 +105,11 @@ impl Appender {
         self.hull
     }
 
+    /// Whether its segments go to servers, and not to a folder.
+    pub fn is_on_servers(&self) -> bool {
+        self.session.folder().is_none()
+    }
+
     /// How many segments it holds.
     pub fn count(&self) -> usize {
         self.finishing.len() + usize::from(self.open.is_some())
