@@ -10,7 +10,7 @@ No run read or committed a wrong byte. Three faults that the older build survive
 | find | cause | state |
 | --- | --- | --- |
 | A read of held writes fails the close, if the reader briefly has no descriptors or the holder has no memory | any error in collecting them counted as a lost write | fixed: `stored/read_that_fails_costs_held_writes` |
-| So does a barrier with ranks outside the file, if the holder cannot start a thread | each request starts one, and the barrier cannot keep its order without the answer | open: `stored/barrier_beside_a_holder_without_memory_loses_the_save` |
+| So does a barrier with ranks outside the file, if the holder cannot start a thread | each request starts one, and the barrier cannot keep its order without the answer. With one thread started beforehand it still failed, 3 times of 3, for lack of 2 MiB for a window, so that was dropped | open, and new with held writes: `stored/barrier_beside_a_holder_without_memory_loses_the_save` |
 | After a quick rolling restart, reads of a held write fail. So does a compaction, and with it the close | see below | [fixed for collective writes](held-writes.md#what-went-wrong): `stored/rolling_restart_fails_a_read_of_held_writes`. Open for independent ones |
 
 A rank's object stays unsealed for 3 s. A part whose server restarts meanwhile enters the draft with a boot that no server has, and only the close rebuilds such parts.
