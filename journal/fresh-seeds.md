@@ -101,3 +101,12 @@ Each began at a seed of 1,000,000 or more, on a crowded machine.
 
 So 80,000 seeds found one new cause, and no loss. That is too few to show that the rate has fallen from two in the suite's 89,000.
 The timed scenarios and those of long calls were not swept. A profile of `old-disk`, at 0.28 s a seed, has no function above 4%, and the allocator takes 14%.
+
+### Two saves that have both lost a file
+
+Seed 165 of `lustre` failed at 26e5feec, with a refusal after 85 s. A purge took a file from each of two rival saves just before their commits. Each kept trying in its turn, until the other put it aside.
+It then resumed and began a new step, so its 24 s began anew. That ended only when their doubling patience had outgrown the 24 s. The code was the same at da1aa088, and only the seed is new.
+
+A save that has found a file gone now looks for it again when it resumes, before it asks for the turn. So it is refused outside the turn, where nothing puts it aside, and its time begins anew at most once. The test is in `folder/src/tests/changes.rs`.
+
+One clock for all the rounds of a commit would also cover other errors that last in the turns of two rivals at once. No seed has shown those, and it was not tried: it changes when every resumed save is refused, and so needs a sweep of its own.

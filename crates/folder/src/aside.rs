@@ -23,6 +23,7 @@ use sheaf_net::InjectedBug;
 
 use super::change::{Change, PREPARED, prepared_tickets};
 use super::runs::{Verdict, result_path};
+use super::save::vanished;
 use super::writer::as_write_error;
 use super::{Folder, Save};
 
@@ -69,6 +70,7 @@ impl Save {
         change.patience = (2 * change.patience).min(MOST_PATIENCE);
         let next = Self::of(change, self.base, self.options);
         next.progress.lock().is_announced = true;
+        next.progress.lock().has_lost_file = self.progress.lock().has_lost_file;
         next
     }
 
@@ -101,6 +103,11 @@ impl Save {
             // An earlier try has made it.
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
             filled => filled.map_err(folder.cannot("make", &change.dir_before_turn()))?,
+        }
+        // Without that file it must not take the turn again. Two such saves would keep putting each
+        // other aside, and each time the wait for their refusal would begin anew.
+        if self.progress.lock().has_lost_file {
+            self.check_kept(description).await.map_err(vanished)?;
         }
         if description.policy.format != Format::Flat {
             return Ok(());

@@ -52,6 +52,8 @@ pub(super) struct Progress {
     pub sealing: Sealing,
     /// Whether it should have been read back, and some of it has not answered. Nothing expires then.
     pub is_unread: bool,
+    /// Whether a try at its commit has found a file gone from its directory.
+    pub has_lost_file: bool,
     /// Those who read in its directory, from before a flat image is made until it is sealed.
     pub readers: Option<Box<dyn Readers>>,
     /// Those of the private file that a flat image is to replace, from just before that image was made.
@@ -68,7 +70,7 @@ fn base_lost(file: &FileName) -> SheafError {
 }
 
 /// Sites purge files, and people make mistakes. Before the commit, no checkpoint is damaged by that.
-fn vanished(error: SheafError) -> SheafError {
+pub(super) fn vanished(error: SheafError) -> SheafError {
     Status::Unavailable.because(error.message)
 }
 
@@ -258,15 +260,24 @@ impl Save {
     /// Commits, unless the base is no longer the newest checkpoint. After an error the save may yet
     /// commit, until [`Folder::decide`] has settled it.
     pub async fn rename(&self, description: &Description) -> Result<(), SheafError> {
-        let Err(error) = self.try_rename(description).await else { return Ok(()) };
+        let mut misses_file = false;
+        let Err(error) = self.try_rename(description, &mut misses_file).await else {
+            return Ok(());
+        };
         if self.change.folder.exists(&self.dir()).await? {
+            // Only now is it certain that the file has not just been put aside with its directory.
+            self.progress.lock().has_lost_file |= misses_file;
             return Err(error);
         }
         // Either a reply was lost, or another process has aborted the save and recorded why.
         self.change.committed().await?.map(drop).ok_or_else(ended_by_another)
     }
 
-    async fn try_rename(&self, description: &Description) -> Result<(), SheafError> {
+    async fn try_rename(
+        &self,
+        description: &Description,
+        misses_file: &mut bool,
+    ) -> Result<(), SheafError> {
         let Change { folder, checkpoints, .. } = &self.change;
         self.announce().await?;
         self.change.take_turn(|| self.check_base()).await?;
@@ -275,7 +286,8 @@ impl Save {
             join(try_join(self.check_base(), names), self.check_kept(description)).await;
         // A rival that has taken the base has taken the files too.
         let ((), names) = checked?;
-        kept?;
+        *misses_file = kept.as_ref().is_err_and(|error| error.status == Status::Corrupt);
+        kept.map_err(vanished)?;
         let rivals = prepared_tickets(&names).filter(|ticket| *ticket != self.change.ticket);
         self.progress.lock().rivals = rivals.collect();
         if description.policy.format == Format::Flat {
@@ -296,9 +308,9 @@ impl Save {
     }
 
     /// Fails if a file that the `description` names has gone since it was [gathered](Self::gather).
-    async fn check_kept(&self, description: &Description) -> Result<(), SheafError> {
+    pub(super) async fn check_kept(&self, description: &Description) -> Result<(), SheafError> {
         let objects = description.objects.keys().copied().collect();
-        self.change.folder.check_objects(&self.dir(), &objects).await.map_err(vanished)
+        self.change.folder.check_objects(&self.dir(), &objects).await
     }
 
     /// Fails if the save can no longer commit, because its base is not the newest checkpoint.

@@ -274,6 +274,32 @@ fn a_resumed_save_whose_list_was_purged_reports_no_damage() {
     });
 }
 
+#[test]
+fn a_resumed_save_does_not_ask_for_the_turn_again_while_it_lacks_a_file() {
+    let temp = TempFolder::new();
+    temp.run(async {
+        let purged = temp.prepare(1, Segments).await;
+        let manifest = ObjectId { attempt: purged.id, epoch: Epoch(1), serial: 0 };
+        let path_in = |dir: String| temp.path(&object_path(&dir, manifest));
+        fs::rename(path_in(purged.save.dir()), temp.path("away")).unwrap();
+        assert_eq!(purged.rename().await.unwrap_err().status, Status::Unavailable);
+
+        purged.save.change.put_aside().await.unwrap();
+        assert_eq!(purged.rename().await.unwrap_err().status, Status::Conflict);
+        let next = purged.save.successor();
+        assert_eq!(purged.save.resume_as(&next).await, Ok(true));
+        let error = next.prepare_again(&purged.description).await.unwrap_err();
+        assert_eq!(error.status, Status::Unavailable, "{error}");
+        assert!(error.message.ends_with("is missing"), "{error}");
+
+        fs::rename(temp.path("away"), path_in(next.dir())).unwrap();
+        next.prepare_again(&purged.description).await.unwrap();
+        next.describe(&purged.description).await.unwrap();
+        next.rename(&purged.description).await.unwrap();
+        assert_eq!(temp.numbers().await, [1]);
+    });
+}
+
 /// A person puts an expired image back while a restart has its successor staged, and the successor's
 /// directory meets with this `loss`.
 fn put_back_an_expired_image_while_its_successor_is_staged(loss: fn(&std::path::Path)) {
