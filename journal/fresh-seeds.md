@@ -110,3 +110,12 @@ It then resumed and began a new step, so its 24 s began anew. That ended only wh
 A save that has found a file gone now looks for it again when it resumes, before it asks for the turn. So it is refused outside the turn, where nothing puts it aside, and its time begins anew at most once. The test is in `folder/src/tests/changes.rs`.
 
 One clock for all the rounds of a commit would also cover other errors that last in the turns of two rivals at once. No seed has shown those, and it was not tried: it changes when every resumed save is refused, and so needs a sweep of its own.
+
+### A save that ends its own turn
+
+Seed 782 of `flat-user` at 26e5feec kept one checkpoint too many, and lost nothing. The cause is in code that da1aa088 had too.
+A person's file stood in the flat file's place as a save published, and was deleted just afterwards. So the save caught the file up, which ends its own turn, and left its expiry to the search for overdue checkpoints.
+By then the person had put another file there, and that search expires nothing unless the newest image has the file's name. In its own turn the save would not have asked that.
+
+Now the search omits that one condition for the save whose catch-up has just succeeded, while its checkpoint is the newest. All its other checks stay, and every other search still asks for the name.
+The test is in `folder/src/tests/making_up.rs`.

@@ -88,9 +88,12 @@ impl Save {
         }
         let mut renamed = committed.clone();
         renamed.root.dir = checkpoints.dir_of(committed.number);
-        folder.catch_up(&checkpoints.file, &renamed).await;
+        let caught_up =
+            folder.catch_up(&checkpoints.file, &renamed).await.then_some(committed.attempt);
         // That has ended the turn in which the old checkpoints were to expire.
-        if let Err(why) = folder.expire_overdue_of(&checkpoints.file, self.options).await {
+        if let Err(why) =
+            folder.expire_overdue_after(&checkpoints.file, self.options, caught_up).await
+        {
             tracing::info!("old checkpoints are left to the next save: {why}");
         }
     }

@@ -99,9 +99,20 @@ impl Folder {
         file: &FileName,
         options: FolderOptions,
     ) -> Result<(), SheafError> {
+        self.expire_overdue_after(file, options, None).await
+    }
+
+    /// The same, for a save that may have `caught_up` its flat file, and so ended its own turn. What a
+    /// person does to that file afterwards does not stop the expiry, as it would not have in that turn.
+    pub(super) async fn expire_overdue_after(
+        &self,
+        file: &FileName,
+        options: FolderOptions,
+        caught_up: Option<AttemptId>,
+    ) -> Result<(), SheafError> {
         let look = self.no_change(file)?;
         let mut read_back = None;
-        if look.overdue(options, &mut read_back).await?.is_empty() {
+        if look.overdue(options, caught_up, &mut read_back).await?.is_empty() {
             return Ok(());
         }
         let expire = async |change: Change| {
@@ -109,7 +120,7 @@ impl Folder {
             let compared = look.compared.lock().clone();
             *change.compared.lock() = compared;
             change.take_turn(|| change.check_holder_is_decided()).await?;
-            let overdue = change.overdue(options, &mut read_back).await?;
+            let overdue = change.overdue(options, caught_up, &mut read_back).await?;
             // A power cut must not take the newest back, and leave the others removed.
             self.sync_dir(&change.checkpoints.dir).await?;
             change.checkpoints.sync_old_names().await?;
@@ -147,6 +158,7 @@ impl Change {
     async fn overdue(
         &self,
         options: FolderOptions,
+        caught_up: Option<AttemptId>,
         read_back: &mut Option<AttemptId>,
     ) -> Result<Vec<Checkpoint>, SheafError> {
         let Some(newest) = self.checkpoints.newest_in_time().await? else { return Ok(Vec::new()) };
@@ -186,7 +198,7 @@ impl Change {
         if let Some(put_back) = self.last_put_back(overdue, &newest).await? {
             overdue.retain(|number| *number > put_back);
         }
-        if overdue.is_empty() || !self.is_in_order(&newest).await? {
+        if overdue.is_empty() || !self.is_in_order(&newest, caught_up).await? {
             return Ok(Vec::new());
         }
         // One that was copied here has pushed nothing out, and pushes nothing out now.
@@ -255,7 +267,12 @@ impl Change {
     }
 
     /// Whether the `newest` checkpoint is as its commit has left it: whole, and published if it is flat.
-    async fn is_in_order(&self, newest: &Description) -> Result<bool, SheafError> {
+    /// The save that has just `caught_up` its flat file has seen to the latter.
+    async fn is_in_order(
+        &self,
+        newest: &Description,
+        caught_up: Option<AttemptId>,
+    ) -> Result<bool, SheafError> {
         let kept = &newest.checkpoint;
         let rotten = self.checkpoints.rotten().await?;
         let condition = self.condition_given(newest, &rotten, FOLDER_LASTING_ERROR).await?;
@@ -267,6 +284,6 @@ impl Change {
         }
         let image = object_path(&kept.root.dir, flat_image(kept.attempt));
         let is_published = self.folder.files.is_same_file(self.checkpoints.file.as_str(), &image);
-        Ok(is_published.await.unwrap_or(false))
+        Ok(is_published.await.unwrap_or(false) || caught_up == Some(kept.attempt))
     }
 }

@@ -116,11 +116,13 @@ impl Folder {
     }
 
     /// Makes the `newest` checkpoint of a flat `file` its ordinary file, if something has come between
-    /// the two: a power cut, a `sheaf rm` that died, or the deletion of `.work`.
-    pub async fn catch_up(&self, file: &FileName, newest: &KeptCheckpoint) {
-        if let Err(why) = self.try_catch_up(file, newest.number, newest.attempt).await {
+    /// the two: a power cut, a `sheaf rm` that died, or the deletion of `.work`. Says whether it has
+    /// taken the turn and seen to that, which may mean leaving a file that a person has just put there.
+    pub async fn catch_up(&self, file: &FileName, newest: &KeptCheckpoint) -> bool {
+        self.try_catch_up(file, newest.number, newest.attempt).await.unwrap_or_else(|why| {
             tracing::info!("{file} is left as it is until its next save: {why}");
-        }
+            false
+        })
     }
 
     /// Passes on the `verdict` that somebody other than its coordinator has found for the save `id`. A

@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::num::NonZero;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::SystemTime;
 
 use sheaf_core::arrays::Contents;
@@ -59,5 +61,34 @@ fn a_touched_image_that_stays_in_place_of_an_edited_one_is_read_and_counts() {
 
         temp.save(4, Flat).await;
         assert_eq!(temp.numbers().await, [2, 3, 4]);
+    });
+}
+
+#[test]
+fn a_save_that_has_caught_up_its_flat_file_expires_although_a_person_then_replaces_that() {
+    let mut temp = TempFolder::new();
+    let (shown, has_acted) = (temp.path(file().as_str()), Arc::new(AtomicBool::new(false)));
+    temp.before_each_call({
+        let (shown, has_acted) = (shown.clone(), has_acted.clone());
+        move || {
+            let is_third = fs::metadata(&shown).is_ok_and(|found| found.len() == 3);
+            if is_third && !has_acted.swap(true, SeqCst) {
+                fs::remove_file(&shown).unwrap();
+                fs::write(&shown, "a person's").unwrap();
+            }
+        }
+    });
+    temp.run(async {
+        temp.save(1, Flat).await;
+        temp.save(2, Flat).await;
+        let third = temp.prepare(3, Flat).await;
+        third.rename().await.unwrap();
+        // So only the catch-up can publish it, and that ends the save's turn.
+        fs::remove_file(temp.path(&third.save.change.staged_image())).unwrap();
+        third.save.finish(&third.description).await.unwrap();
+
+        assert_eq!(fs::read(&shown).unwrap(), b"a person's");
+        assert_eq!(temp.numbers().await, [2, 3]);
+        temp.folder.finish_chores().await;
     });
 }

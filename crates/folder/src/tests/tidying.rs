@@ -124,6 +124,18 @@ forward! {
     read_private(path: &str) -> Vec<u8>;
 }
 
+impl TempFolder {
+    /// Runs `act` before each call to the file system.
+    pub(super) fn before_each_call(&mut self, act: impl Fn() + Send + Sync + 'static) {
+        let (files, root) = (self.folder.files.clone(), self.path(""));
+        let is_due = Box::new(move |_| {
+            act();
+            false
+        });
+        self.folder.files = Arc::new(Tidied { files, root, calls: 0.into(), is_due });
+    }
+}
+
 /// Runs `step` in a new folder, and gives its result and how many calls it has made.
 fn tidied_at(
     is_due: impl Fn(usize) -> bool + Send + Sync + 'static,
