@@ -88,6 +88,15 @@ The seeds that are named are those of da1aa088, on which the whole suite failed 
 
 For the first, the root could instead have written its rendezvous again after every restart of the catalog. But then the root of a dead job that is still waiting would take the name from its successor.
 
+### A queue that is longer than a write's deadline
+
+Later merges drew seed 156 of `crawling`, whose save had not ended after 4,000 s. All disks seemed to hang at once, and the stripes that were then sent again made the queues longer than a write's 120 s.
+One of ten servers was dead, so a group of 8+1 had no spare, and one overdue stripe cost the whole group. That was written again, which kept the queues as long: 946 writes were given up by then.
+The fixed deadline and the rewriting of a group were both in da1aa088.
+
+A write's deadline now runs from when its server last stored a stripe that the same process had sent no later. There are only so many of those, so every write still ends, and one that is overtaken gets no more time.
+Nothing changes until a write has waited 120 s. The tests are in `store/src/servers/remote.rs`. Reads keep their fixed deadline.
+
 ### Its sweeps
 
 Each began at a seed of 1,000,000 or more, on a crowded machine.

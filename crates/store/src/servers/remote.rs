@@ -1,6 +1,6 @@
 //! One server, as its clients reach it. Every request to a server goes through here.
 //!
-//! - Every request has a deadline, from [`timeouts`].
+//! - Every request has a deadline, from [`timeouts`]. That of a write leaves out its wait behind earlier ones.
 //! - A server whose disk has hung counts as down, like one that is silent, until it reports that
 //!   the disk works again. [`Stalls`] decides when a disk has hung.
 //! - A request that is late or abandoned starts a monitor, which probes the server for as long as
@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use sheaf_core::hedge::LastResort;
 use sheaf_core::image::Part;
 use sheaf_core::message::Request;
-use sheaf_core::message::server::{Health, PartErrors, Probe, Read, SealOwn, ServerError};
+use sheaf_core::message::server::{Health, PartErrors, Probe, Read, SealOwn, ServerError, Write};
 use sheaf_core::{Boot, Cluster, ServerId, timeouts};
 use sheaf_net::{Backoff, Bulk, Host, LinkError, Peer};
 
@@ -59,6 +59,8 @@ pub struct Remote {
     boot: Mutex<(Option<Boot>, Option<Duration>)>,
     /// When the first request was sent since it last answered any.
     quiet_since: Mutex<Option<Duration>>,
+    /// When the write that it last stored was sent, and when it was answered.
+    last_stored: Mutex<Option<(Duration, Duration)>>,
     this: Weak<Self>,
 }
 
@@ -88,6 +90,7 @@ impl Remote {
             away_since: Mutex::default(),
             boot: Mutex::default(),
             quiet_since: Mutex::default(),
+            last_stored: Mutex::default(),
             this: this.clone(),
         })
     }
@@ -111,7 +114,7 @@ impl Remote {
         request: &R,
         deadline_ticks: u32,
     ) -> Result<R::Reply, LinkError> {
-        Ok(self.exchange_within(request, Vec::new(), deadline_ticks).await?.0)
+        Ok(self.exchange_within(request, Vec::new(), deadline_ticks, || 0).await?.0)
     }
 
     /// Sends a request at most once, and waits for its reply until the server is silent, its disk
@@ -121,7 +124,32 @@ impl Remote {
         request: &R,
         bulk: impl Into<Bulk>,
     ) -> Result<(R::Reply, Bytes), LinkError> {
-        self.exchange_within(request, bulk, timeouts::request_deadline_ticks::<R>()).await
+        self.exchange_within(request, bulk, timeouts::request_deadline_ticks::<R>(), || 0).await
+    }
+
+    /// As [`Self::exchange`], but the deadline runs from when the server last stored a stripe that was sent no
+    /// later than this one. A queue that moves may be longer than the deadline. Giving up there may cost a
+    /// whole group, which would join the same queues again, and so keep them that long for ever.
+    pub(super) async fn write(
+        &self,
+        request: &Write,
+        bulk: Bulk,
+    ) -> Result<<Write as Request>::Reply, LinkError> {
+        let (began, mut queued) = (self.host.now(), Duration::ZERO);
+        let queued_ticks = move || {
+            if let Some((sent, answered)) = *self.last_stored.lock()
+                && sent <= began
+            {
+                queued = answered.saturating_sub(began);
+            }
+            queued.div_duration_f64(timeouts::request_tick(&self.cluster)) as u32
+        };
+        let deadline_ticks = timeouts::request_deadline_ticks::<Write>();
+        let (reply, _) = self.exchange_within(request, bulk, deadline_ticks, queued_ticks).await?;
+        if reply.is_ok() {
+            *self.last_stored.lock() = Some((began, self.host.now()));
+        }
+        Ok(reply)
     }
 
     async fn exchange_within<R: Request>(
@@ -129,7 +157,9 @@ impl Remote {
         request: &R,
         bulk: impl Into<Bulk>,
         deadline_ticks: u32,
+        queued_ticks: impl FnMut() -> u32,
     ) -> Result<(R::Reply, Bytes), LinkError> {
+        let usual_ticks = timeouts::request_deadline_ticks::<R>();
         let mut unanswered = MonitorOnDrop(Some(self));
         self.quiet_since.lock().get_or_insert(self.host.now());
         tokio::select! {
@@ -144,7 +174,7 @@ impl Remote {
                 }
                 answer.map_err(|error| self.hung_disk().unwrap_or(error))
             }
-            error = self.give_up(deadline_ticks, timeouts::request_deadline_ticks::<R>()) => Err(error),
+            error = self.give_up(deadline_ticks, usual_ticks, queued_ticks) => Err(error),
         }
     }
 
@@ -297,15 +327,18 @@ impl Remote {
     /// gets as long as it would with a silent server.
     ///
     /// Only a seal or a confirmation has a longer deadline than the `usual_ticks`, and only while its disk
-    /// has such work. Otherwise the request is in no queue that could explain the wait.
-    async fn give_up(&self, deadline_ticks: u32, usual_ticks: u32) -> LinkError {
-        let overdue = |ticks| {
-            let waited = timeouts::request_tick(&self.cluster) * ticks;
-            LinkError::Overdue(format!("no answer within {waited:?}"))
-        };
-        let mut idle_ticks = 0;
-        for ticks in 1..=deadline_ticks {
+    /// has such work. Otherwise the request is in no queue that could explain the wait. The `queued_ticks`
+    /// so far count towards neither.
+    async fn give_up(
+        &self,
+        deadline_ticks: u32,
+        usual_ticks: u32,
+        mut queued_ticks: impl FnMut() -> u32,
+    ) -> LinkError {
+        let (mut ticks, mut idle_ticks, mut queued) = (0, 0, 0);
+        while ticks < deadline_ticks + queued && idle_ticks < usual_ticks + queued {
             self.host.sleep(timeouts::request_tick(&self.cluster)).await;
+            ticks += 1;
             if ticks >= timeouts::TICKS_BEFORE_PROBING {
                 self.monitor(Duration::ZERO);
             }
@@ -315,11 +348,10 @@ impl Remote {
                 return error;
             }
             idle_ticks += u32::from(self.stall().is_zero() || self.only_moves_stripes.load(SeqCst));
-            if idle_ticks >= usual_ticks {
-                return overdue(ticks);
-            }
+            queued = queued_ticks();
         }
-        overdue(deadline_ticks)
+        let waited = timeouts::request_tick(&self.cluster) * ticks;
+        LinkError::Overdue(format!("no answer within {waited:?}"))
     }
 
     /// Takes the stall that the server has reported to someone's probe.
@@ -455,9 +487,10 @@ impl Drop for MonitorOnDrop<'_> {
 
 #[cfg(test)]
 mod tests {
-    use sheaf_core::message::server::{ExpectServer, Seal};
+    use futures::future::join_all;
+    use sheaf_core::message::server::{ExpectServer, Seal, Stored};
     use sheaf_core::retry::Supply;
-    use sheaf_core::testing::cluster;
+    use sheaf_core::testing::{cluster, object};
     use sheaf_net::testing::TestMachine;
     use sheaf_net::{Address, Incoming, Router};
 
@@ -509,6 +542,44 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_long_save_waits_for_a_disk_that_works_through_its_queue() {
         assert!(wait_for_a_seal(Duration::from_millis(100)).await >= SPENT);
+    }
+
+    /// Sends `writes`, each at one second, to a server that stores it at another. Gives the second at
+    /// which the first of them is given up, if any is.
+    async fn first_given_up(writes: impl Iterator<Item = (u64, u64)>) -> Option<u64> {
+        let host = Host::new(TestMachine::new(1));
+        let cluster = Arc::new(cluster(3, 1));
+        let service = Router::new(Arc::new(()))
+            .on(async |_, _: Incoming<Probe>| Health::default())
+            .on(|_, write: Incoming<Write>| {
+                let wait = Duration::from_secs(write.request.offset);
+                tokio::time::sleep(wait).map(|()| Ok(Stored::default()))
+            })
+            .build();
+        let listener = host.listen(&Address::Network("s0:1".into())).unwrap();
+        let own = host.clone();
+        tokio::spawn(async move { sheaf_net::serve(&own, listener, service, MINUTE).await });
+
+        let stalls = Arc::new(Mutex::new(Stalls::new(&cluster)));
+        let peer = || Peer::new(&host, "s0:1", MINUTE);
+        let remote = Remote::new(&host, &cluster, ServerId(0), &stalls, peer);
+        let write = async |(sent, stored): (u64, u64)| {
+            host.sleep(Duration::from_secs(sent)).await;
+            let request = Write { object: object(1, 1), offset: stored - sent, client: 0 };
+            remote.write(&request, Bulk::default()).await.err().map(|_| host.now().as_secs())
+        };
+        join_all(writes.map(write)).await.into_iter().flatten().min()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_waits_behind_a_queue_that_moves_for_longer_than_its_deadline() {
+        assert_eq!(first_given_up((1..=30).map(|place| (0, 10 * place))).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_that_later_ones_overtake_is_given_up_at_its_deadline() {
+        let later = (1..=30).map(|place| (10 * place, 10 * place + 1));
+        assert_eq!(first_given_up(later.chain([(0, 1000)])).await, Some(120));
     }
 
     /// Of five servers, 1 is down and 3 lags. Server 0 answers promptly, with this `health`.

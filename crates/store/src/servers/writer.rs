@@ -320,7 +320,7 @@ impl Writer {
         let send_once = || {
             let parts = vec![bytes.clone()];
             let bulk = Bulk { parts, checksum: Some(checksum), ..Bulk::default() };
-            async move { Ok(self.servers.peer(server)?.exchange(request, bulk).await?.0) }
+            async move { self.servers.peer(server)?.write(request, bulk).await }
         };
         let is_out_of_touch = |answer: &Answer| matches!(answer, Ok(Err(ServerError::OutOfTouch)));
         let mut answer = send_once().await;
