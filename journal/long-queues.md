@@ -48,3 +48,10 @@ knowing of each other, so the fullest disk has up to five more than the mean. To
 - **Rebuilding during the tail, and repeating a stalled seal sooner, were not built.** The early race needs the finished manifest, and a server that was late with its writes. Neither case has both.
 - **The read-back of 6,713 requests** is almost surely 216 servers in up to 32 batches each, which is how the coordinator asks once it has seen a restart. No server had restarted.
   But a client closes its link to a server whose disk has hung, the seal then finds that link broken, and the server's next answer counts as a return from a restart. This was found by reading the code. It was neither reproduced nor fixed.
+
+## An older fault that the redrawn seeds showed
+
+In seed 39 of `long-calls`, a restart with a node paused for 10 s took 151.6 s, where 150 are allowed. We first blamed the changes above, but its cause is older.
+A node's read of what it had saved is divided if it has many segments, and its bytes were then spread evenly over its whole band, although they lay in one third of that.
+So the middle parts seemed three times too small, and an outer one four times too large. The pace of that one made the others overdue, and idle nodes raced them six times, on disks that were full of work.
+The bytes are now spread over the node's own segments, and that restart takes 134.0 s. Three races remain in it, which end within its first 43 s.

@@ -50,17 +50,25 @@ impl PlannedTask {
         if ranges.len() == 1 {
             return vec![self];
         }
+        let span = self.span_of_bytes(cell);
         let part = |range| {
             let image = cell.image.cut_to(range);
             let task = Arc::new(kind(Cell { range, nodes: cell.nodes.clone(), image, ..*cell }));
-            Self {
-                task,
-                stats: self.stats.share(cell.range, range),
-                owner: self.owner,
-                first_in_line: None,
-            }
+            let stats = self.stats.share(span, range);
+            Self { task, stats, owner: self.owner, first_in_line: None }
         };
         ranges.into_iter().map(part).collect()
+    }
+
+    /// Where in its `cell` the task's bytes are. A node that reads what it has saved may have only a corner of
+    /// its band. To spread them over all of that would make some parts seem small, and so overdue.
+    fn span_of_bytes(&self, cell: &Cell) -> ByteRange {
+        if self.owner.is_none() || !matches!(*self.task, Task::Load(_)) {
+            return cell.range;
+        }
+        let members = cell.image.bands().flat_map(|band| band.members());
+        let saved = members.map(|member| member.segment.hull).reduce(ByteRange::cover);
+        saved.and_then(|saved| saved.intersect(cell.range)).unwrap_or(cell.range)
     }
 
     /// A task that needs no node.

@@ -9,6 +9,7 @@ use sheaf_core::image::{Index, Part, Segment};
 use sheaf_core::layers::stack;
 use sheaf_core::message::aggregator::{Done, Task};
 use sheaf_core::message::post::Pass;
+use sheaf_core::plan::gather;
 use sheaf_core::testing::{KEY, cluster, segment};
 use sheaf_core::{NodeId, ServerId};
 use sheaf_format::Stored;
@@ -184,5 +185,21 @@ fn a_task_for_a_range_of_the_widest_band_fits_in_a_frame() {
     for part in task.divided(&cluster(10, 16)) {
         // The rest is for 1,024 segments that start within the range.
         assert!(encode(&part.task).len() < MAX_HEAD * 5 / 6);
+    }
+}
+
+#[test]
+fn the_parts_of_a_read_of_one_nodes_corner_of_a_band_each_cost_their_own_bytes() {
+    let file = File::gathered(1, 1, 4096);
+    let bytes = file.size;
+    let stats = CellStats { bytes, ..CellStats::default() };
+    let owner = KEY.fingerprint([ByteRange::at(0, 1)]);
+    let cell = gather::NodeCell { range: ByteRange::at(0, 3 * bytes), owner, stats };
+    let task = PlannedTask::for_node(Task::Load, cell, file.image.without_parts());
+    let parts = task.divided(&cluster(10, 16));
+    assert_eq!(parts.len(), 4);
+    for part in parts {
+        let Task::Load(cell) = &*part.task else { unreachable!("a read only loads") };
+        assert_eq!(part.stats.bytes, cell.range.end.min(bytes) - cell.range.start);
     }
 }
