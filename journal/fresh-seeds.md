@@ -128,3 +128,10 @@ By then the person had put another file there, and that search expires nothing u
 
 Now the search omits that one condition for the save whose catch-up has just succeeded, while its checkpoint is the newest. All its other checks stay, and every other search still asks for the name.
 The test is in `folder/src/tests/making_up.rs`.
+
+### Rebuilds that all fail slowly
+
+Seed 495 of `old-disk` was refused after 77 s, 6 s late. The servers had been out of touch with a catalog that they could not verify since its 8th second. Five rebuilds took until the 38th to fail, and each failure was excused, since another aggregator had worked.
+Saving again then began with no sign of a lack, and its own first failures were excused too. The refusal's clock has not changed since da1aa088.
+
+Rebuilds that are given up now begin a spell, if nothing has got done for 24 s and none has begun. Any task that is then done ends it. The test is in `core/src/retry/tests.rs`.

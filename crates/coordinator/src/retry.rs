@@ -217,16 +217,16 @@ impl<'a> RetryPolicy<'a> {
         self.state().clock.note_hope();
     }
 
-    /// See [`RefusalClock::tasks_ended`].
+    /// See [`RefusalClock::tasks_given_up`].
     pub fn tasks_ended(&self) {
-        self.state().clock.tasks_ended();
+        self.state().clock.tasks_given_up();
     }
 
     /// For an attempt that has no tasks yet. Its first one counts as failing while all aggregators `are_down`.
     pub fn note_aggregators_down(&self, are_down: bool) {
         match are_down {
             true => self.state().clock.count_as_failing(Work::Task(0)),
-            false => self.tasks_ended(),
+            false => self.state().clock.tasks_ended(),
         }
     }
 

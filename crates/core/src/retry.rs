@@ -204,6 +204,17 @@ impl RefusalClock {
         self.deadline.note_hope();
     }
 
+    /// Takes note that the tasks which have failed will be done in another way, as rebuilds are by saving again.
+    /// Each failure may have been excused by another task. If nothing has got done for long, they show a lack together.
+    pub fn tasks_given_up(&mut self) {
+        let has_stood_still = self.since_progress >= self.limits.failing;
+        let is_unnoted = self.lack == Lack::Service && self.deadline == Deadline::default();
+        if self.is_any_task_failing() && has_stood_still && is_unnoted {
+            self.note_failure(Lack::Service);
+        }
+        self.tasks_ended();
+    }
+
     /// Takes note that no task is left to do.
     pub fn tasks_ended(&mut self) {
         self.failing.retain(|work, _| !matches!(work, Work::Task(_)));

@@ -166,6 +166,22 @@ fn tasks_that_are_slow_to_fail_side_by_side_end_in_time() {
 }
 
 #[test]
+fn rebuilds_that_have_all_failed_slowly_count_towards_the_deadline_of_saving_again() {
+    let ends_at = |given_up: u64| {
+        let mut attempt = attempt();
+        attempt.wait_until(given_up);
+        assert!(attempt.task_fails(grant(0, 0, 0), &[]));
+        attempt.clock.tasks_given_up();
+        attempt.ends_at(given_up + 10.., |it, _| {
+            it.clock.failed(STEP, Lack::Service) && it.clock.overdue().is_none()
+        })
+    };
+    assert_eq!(ends_at(30), Some(54));
+    // A shorter wait may have been a cut that the job must survive.
+    assert_eq!(ends_at(20), Some(54));
+}
+
+#[test]
 fn a_task_that_is_done_gives_the_whole_time_again() {
     let mut attempt = attempt();
     attempt.tasks_fail(&[], 100..120);
