@@ -48,7 +48,7 @@ Others found three more faults. We had met the first ourselves, and missed it be
 - **A read that could not collect the held writes failed the close**, although no byte was lost. That step now comes before any that moves the reader's own writes, and a holder keeps its buffer if it cannot get a window.
   A holder that cannot store its bytes for 25 s still loses them, as with independent writes. So does a sync or a collective read that fails.
 - **Two servers that restarted in turn, within 3 s of a write, made it unreadable**, and a later compaction then lost the save. Its object was still open, and only a close rebuilds such parts.
-  Independent writes have long had that fault, but a collective one was sealed before it returned. Now it is again: on servers, a call that has filled the buffer finishes its segment. That still makes no revision. It was not timed.
+  Independent writes have long had that fault, but a collective one was sealed before it returned. Now it is again: on servers, a call that has filled the buffer finishes its segment. That still makes no revision.
 
 ## Where it stands
 
@@ -70,12 +70,25 @@ The old code was not run again. Its ratios are from an earlier series, at 5ba9d2
 
 In `flat`, 2 GB took 891 (865-959) to save and 1,624 (1,474-2,090) to restart, and 400 variables 331 (273-348) and 375 (370-455).
 
+After the fixes, da1aa088 and 05834364 ran in turn, in `segments`. These are all three runs. The host disturbed the third of each, and the old build's first was slow too.
+
+| ms | ROMIO, in the new build's runs | da1aa088 | 05834364 |
+| --- | --- | --- | --- |
+| 2 GB: later save | 1,452; 1,373; 2,556 | 3,961; 2,526; 5,477 | 240; 229; 1,120 |
+| restart | 862; 823; 2,098 | 3,906; 1,444; 5,231 | 248; 254; 883 |
+| restart on 24 ranks | 778; 655; 858 | 2,910; **1,393**; 2,503 | 2,118; **1,947**; 3,112 |
+| 400 variables: later save | 302; 253; 2,435 | not run | 296; 265; 852 |
+| the same to ten servers on those cores | | not run | 781; 795; 1,208 |
+| its restart; on 24 ranks | | not run | 1,183; 1,291; 11,529 and 2,725; 3,838; 6,373 |
+
+So the save is 11 times as fast in the calmest pair. **In that pair the restart on other ranks takes 1.4 times as long as it did.**
+
 **The misses.**
 
 - **400 variables.** Of all cores' samples in a save, over 60% are Open MPI waiting, and no function of Sheaf's reaches 2%. By the code, a variable takes about ten reductions, and each waits for the rank
   with most rows. The open and the close add about 40 ms. Joining those reductions into two or three is the next step. HDF5's own share of the time was not measured.
 - **Their restart** waits likewise. In a profile of eight ranks, Sheaf's own time went to walking lists of extents: each read compares its pieces with the index of every rank's layer.
 - **8 MB** is the fixed cost of a draft. With four ranks, a trace has over 400 system calls on the folder in the open, 300 in the revision, and 1,100 from the commit to the next open. Nothing was tried there.
-- **2 GB on another grid** was not profiled. Its time suggests the aggregators, on the leader's one core, which now also interleave 32 layers. It may be slower than before.
+- **2 GB on another grid** was not profiled. Its time suggests the aggregators, on the leader's one core, which now also interleave 32 layers.
 
 The exchange and the read caches stay, since more than 64 ranks and tiny pieces still need them. Many variables on more than 64 ranks still cost a save each.
