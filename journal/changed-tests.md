@@ -919,4 +919,4 @@ The new forms have had [a second reader](#a-second-reading-of-the-last-three-sec
 
 | test | what changed | verdict |
 | --- | --- | --- |
-| `servers/healthy_saves_do_not_fit_in_the_guides_room` | The script is the same. `open.txt` expected its bug always, and now sometimes. It showed at the fourth save on 84962200, at a load of about 150. On 05834364 all 40 saves fitted, in seven runs of seven. No commit between the two was aimed at it, and the cause of the difference was not traced | **looser**, since either verdict now passes. It needs a set-up that always shows the bug, or proof that it has gone. No second reader |
+| `servers/healthy_saves_do_not_fit_in_the_guides_room` | The script is the same. `open.txt` expected its bug always. It is now off that list, and must hold. It showed at the fourth save on 84962200, at a load of about 150. On 05834364 all 40 saves fitted, in seven runs of seven. No commit between the two was aimed at it, and the cause of the difference was not traced | stricter, and it fails if the bug returns. 8d9f4586 had expected the bug "sometimes". Its second reader refused that, since either verdict passed. That reader also noted that these runs confound the build with the load, and asked for both builds to be run idle and loaded. That has not been done |
