@@ -21,4 +21,8 @@ The guide's only slack is one server's share, which is less the more servers the
 - Trying the task again finds the same servers full, since the old checkpoint is freed only after the commit. To free that sooner would break `keep`.
 - Placement by room is the cure. Writers must then learn each server's free room and weigh it against its pace, which changes every save's speed and needs measuring at scale.
 
-**Test.** `servers/healthy_saves_do_not_fit_in_the_guides_room`.
+**Since 05834364** servers of one speed fit. That script held in 12 runs of 40 saves each, four of them at a load of 50 to 120, so load alone does not bring the bug back.
+It last showed on 84962200, at a load of about 150. That build was not run again, and no commit was traced as the cure. The cause is still there: with four of the 40 disks held to 2 MB/s, the second save failed in four runs of four.
+With a fifth more room, those disks took all 40 saves.
+
+**Tests.** `servers/healthy_saves_do_not_fit_in_the_guides_room` must hold, and `servers/slower_disks_leave_no_room_on_tight_servers` is expected to fail.

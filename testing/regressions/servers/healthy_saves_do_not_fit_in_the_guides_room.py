@@ -1,38 +1,6 @@
 #!/usr/bin/python3
-"""Rows 33 and 135: a save needs room only for the new checkpoint beside the kept ones. Each of 40 servers has a disk of its own, with the
-room that docs/deploy.md asks for: `keep` + 1 checkpoints, one server's share, its copy of the catalog and the reserve. Nothing fails, and
-a job saves the same file again and again. No save may get SHEAF_NO_SPACE. With CONTROL=1 the disks have a fifth more."""
-import os
-import shutil
-import sys
-from contextlib import ExitStack
-from pathlib import Path
+"""Rows 33 and 135: a save needs room only for the new checkpoint beside the kept ones. Forty servers of one speed have just that room.
+Nothing fails, and a job saves the same file again and again. No save may get SHEAF_NO_SPACE."""
+from forty_tight_servers import judge_saves
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "folder"))
-from trap import Cluster, Job, MiB, NAMES, NO_SPACE, OK, RELEASE, deal, layout, mounted, require, run, verdict
-
-SERVERS, NODES, KEEP, SAVES = 40, 4, 1, 40
-SIZE = 512 * MiB
-SHARE = (KEEP + 1) * 1.125 * SIZE / (SERVERS - 1)
-CATALOG = SHARE / 64 + MiB / 4
-ROOM = (SHARE + CATALOG + MiB) * 64 / 63 * (1.2 if os.environ.get("CONTROL") else 1)
-load = layout(deal(SIZE, 16384, NODES), SIZE)
-
-with ExitStack() as stack:
-    disks = [stack.enter_context(mounted("-t", "tmpfs", "-o", f"size={int(ROOM)},mode=700", "tmpfs")) for _ in range(SERVERS)]
-    cluster = stack.enter_context(Cluster(SERVERS, aggregators=0, flags=["--keep", KEEP, "--parity", 2], SHEAF_INTERFACE="lo"))
-    run(RELEASE / "sheaf", "down", cluster.dir)
-    for server, disk in zip(cluster.role("server"), disks, strict=True):
-        folder = cluster.dir / server["dir"]
-        run("cp", "-aT", folder, disk)
-        shutil.rmtree(folder)
-        folder.symlink_to(disk)
-    cluster.up()
-
-    job = stack.enter_context(Job(cluster, NODES, NODES))
-    for number in range(1, SAVES + 1):
-        save = job.save(load, "f", number)
-        if save.status != OK:
-            break
-    require(save.status in (OK, NO_SPACE), f"save {number} gives {save}")
-    verdict(save.status == OK, f"with no fault, save {number} gives {NAMES[save.status]} {save.error}")
+judge_saves()
