@@ -920,3 +920,10 @@ The new forms have had [a second reader](#a-second-reading-of-the-last-three-sec
 | test | what changed | verdict |
 | --- | --- | --- |
 | `servers/healthy_saves_do_not_fit_in_the_guides_room` | The script is the same. `open.txt` expected its bug always. It is now off that list, and must hold. It showed at the fourth save on 84962200, at a load of about 150. On 05834364 all 40 saves fitted, in seven runs of seven. No commit between the two was aimed at it, and the cause of the difference was not traced | stricter, and it fails if the bug returns. 8d9f4586 had expected the bug "sometimes". Its second reader refused that, since either verdict passed. That reader also noted that these runs confound the build with the load, and asked for both builds to be run idle and loaded. That has not been done |
+
+## A race that was left to luck
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `chaos::every_promise_is_kept_in_a_folder_…` | The tests are the same, and still require a conflict between the two rival jobs. One run in CI had none, and no violation: it made 143 saves, where six runs here made 320 to 470, with 7 to 39 conflicts. Long pauses had probably kept the rivals apart. A campaign in a folder now goes on after its last fault until a save has lost to its rival, and reports a broken promise if none has in 180 s. With no faults and no checkpoints asked for, three of four campaigns had no conflict before, and all four have one now | the same faults and seed, and no shorter. The conflict may now come after the last fault, as it could before the audit |
+| `servers/healthy_saves_do_not_fit_in_the_guides_room` | Its body moved to `forty_tight_servers.py`, which a new script with four slower disks shares. That one shows the bug every time | as strict |

@@ -18,6 +18,7 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 use parking_lot::Mutex;
 use sheaf_coordinator::VerifyReport;
+use sheaf_core::Status;
 use sheaf_core::folder::{FolderOptions, Format};
 use sheaf_local::NodeRanks;
 use sheaf_net::os::Location;
@@ -28,7 +29,7 @@ use super::jobs::{self, NODES, Run, RunSpec, Slot};
 use super::lanes::{self, Lane};
 use super::plan::{Plan, RECORDS, STALL, TRAPS};
 use crate::audit::{Auditor, eventually};
-use crate::record::{Event, Fault, Promise, Recorder};
+use crate::record::{self, Event, Fault, Promise, Recorder};
 use crate::work::STRIDE;
 
 pub struct FolderCampaign {
@@ -75,7 +76,7 @@ impl FolderCampaign {
         lanes::run(lanes, self.plan.seed, &self.is_over, || self.watch())
     }
 
-    /// Waits until every fault has hit, and there have been enough checkpoints.
+    /// Waits until every fault has hit, there have been enough checkpoints, and the rivals have met.
     fn watch(&self) -> Result<()> {
         let (mut reached, mut advanced) = ((0, self.plan.faults), [Instant::now(); 2]);
         let is_done = |(checkpoints, faults)| {
@@ -96,7 +97,17 @@ impl FolderCampaign {
             ensure!(advanced[0].elapsed() < STALL, stalled);
             ensure!(advanced[1].elapsed() < STALL, "no job reaches the steps of {waiting:?}");
         }
-        Ok(())
+        // Long pauses can keep one of the two out of the race for as long as the faults last.
+        eventually(Promise::Progress, "a save lost to its rival", || {
+            self.is_over() || self.has_had_a_conflict()
+        })
+    }
+
+    fn has_had_a_conflict(&self) -> bool {
+        let records = record::read_all(&self.dir.join(RECORDS)).unwrap_or_default();
+        records.iter().flatten().any(|line| {
+            matches!(&line.event, Event::Returned(Err(error)) if error.status == Status::Conflict)
+        })
     }
 
     /// With no fault left: all reads back, and one more save frees whatever dead jobs have written.
