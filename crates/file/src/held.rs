@@ -80,7 +80,9 @@ impl OwnBytes {
     fn flush(&mut self) -> Result<()> {
         self.loss.clone().map_or(Ok(()), Err)?;
         let pending = self.buffer.pending();
-        self.appender.append(pending, &SourceBytes(pending.bytes()))?;
+        let appended = self.appender.append(pending, &SourceBytes(pending.bytes()));
+        // The windows before the one that failed are in the segments all the same.
+        appended.inspect_err(|_| _ = self.rest())?;
         self.buffer.take();
         Ok(())
     }
