@@ -115,7 +115,8 @@ class Line:
         nodes = list(filter(None, (host if host in present else next(spares, None) for host in self.hosts.nodes)))
         listed = self.roles.work / "aggregators.json"
         if not self.options.faults_stay:
-            listed.write_text(json.dumps(nodes[1::2] if self.options.separate else []))
+            step = self.options.separate
+            listed.write_text(json.dumps(nodes[step - 1 :: step] if step else []))
         self.record["missing"] = [host for host in self.hosts.servers + self.hosts.nodes if host not in present]
         servers = [host for host in self.hosts.servers if host in present]
         return {"nodes": nodes, "servers": servers, "aggregators": json.loads(listed.read_text())}

@@ -35,14 +35,14 @@ def parse() -> argparse.Namespace:
     restart.add_argument("--faults-stay", action="store_true", help="leave the victims out, and the aggregators as they are")
     for verb in (save, restart):
         verb.add_argument("--ranks", type=int, default=16, help="on each node")
-        verb.add_argument("--separate", action="store_true", help="with an aggregator on every second node")
+        verb.add_argument("--separate", type=int, nargs="?", const=2, metavar="N", help="with an aggregator on one node in N, or in 2")
     for verb in (bare, save, restart):
         verb.add_argument("--label", required=True, help="a new name for this line")
         verb.add_argument("--gigabytes", type=float, required=True, help="of all nodes together")
         verb.add_argument("--limit", type=float, default=420, help="seconds after which the line is given up")
         verb.add_argument("--without", nargs="+", default=[], metavar="HOST", help="do not wait for these, or use them as nodes")
         verb.add_argument("--fault", nargs="+", default=[], type=Fault.parse, metavar="KIND:NUMBER:SECONDS", help=", ".join(FAULTS))
-        verb.set_defaults(faults_stay=False, separate=False)
+        verb.set_defaults(faults_stay=False, separate=None)
 
     options, further = parser.parse_known_args()
     options.further = further

@@ -59,12 +59,18 @@ class Call:
     def finishes(self, role: str) -> list[float]:
         return [self.moved[machine] for machine in self.roles[role] if machine in self.moved]
 
+    def limits_among(self, calls: "list[Call]") -> "list[Call]":
+        """`bare` fills its fastest server's disk first, so it may have had to be smaller."""
+        near = [call for call in calls if call.verb == "bare" and not call.failed and 0.5 < call.gigabytes / self.gigabytes <= 1]
+        return [call for call in near if call.gigabytes == self.gigabytes] or near
+
     def print_head(self, limits: "list[Call]") -> None:
         seconds, counts = self.end - self.start, ", ".join(f"{len(found)} {role}s" for role, found in self.roles.items())
         print(f"\n## {self.label}: {self.verb} of {self.gigabytes:g} GB, {seconds:.1f} s\n\nRecords of {counts}.")
         for limit in limits if self.verb != "bare" else ():
-            least = limit.end - limit.start
-            print(f"The limit by `{limit.label}` is {least:.1f} s, and this is **{seconds / least:.2f}** times that.")
+            least = (limit.end - limit.start) * self.gigabytes / limit.gigabytes
+            source = f"`{limit.label}`" + (f", scaled from {limit.gigabytes:g} GB," if limit.gigabytes < self.gigabytes else "")
+            print(f"The limit by {source} is {least:.1f} s, and this is **{seconds / least:.2f}** times that.")
         if self.verb == "bare":
             results = [machine.fields["bare"] for machine in self.returns]
             late, lost = (sum(result[name] for result in results) for name in ("late", "unconfirmed"))
@@ -241,8 +247,7 @@ def main() -> None:
     for call in (call for call in calls if not options.only or call.label in options.only):
         match options.print:
             case "tables":
-                limits = [other for other in calls if other.verb == "bare" and other.gigabytes == call.gigabytes and not other.failed]
-                call.print(limits, options.step)
+                call.print(call.limits_among(calls), options.step)
             case "reports":
                 print(call.report, end="")
             case "profiles":
