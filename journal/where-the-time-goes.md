@@ -1,5 +1,15 @@
 # Where the time goes
 
+## The whole load, on 500 machines
+
+**The question.** On default settings, does the present code save 4 TB from 8,192 ranks and give every byte back, and within the ceiling of 240 s when three faults strike?
+Only version 0.2 has had that load. No smaller cluster holds it: 4.5 TB with parity need about 200 of these disks, and the ranks' buffers as many again.
+So the ranks share 256 nodes, 32 on each, and there are 240 servers. A twelfth of that goes first, to try every command with the same load on each machine.
+
+**The prediction**, written before both. A server gets 18.75 GB where it had 11.3, so the steady part of each call grows by 1.65 times, and the tails stay.
+`bare` 80 s for 4 TB; the save in the job 120 s, and its restart 145 s; an aggregator on every node, with three faults, 150 s, and its restart 170 s. No call fails.
+The fastest servers take 1.4 times the mean, so about one in twenty fills its disk, and the writers go round those.
+
 ## The question for the whole
 
 The save and the restart have been rewritten since the first sixteenth, below. On default settings, do 8,192 ranks on 512 nodes keep the times of a sixteenth?
