@@ -10,6 +10,9 @@ So the ranks share 256 nodes, 32 on each, and there are 240 servers. A twelfth o
 `bare` 80 s for 4 TB; the save in the job 120 s, and its restart 145 s; an aggregator on every node, with three faults, 150 s, and its restart 170 s. No call fails.
 The fastest servers take 1.4 times the mean, so about one in twenty fills its disk, and the writers go round those.
 
+**After the rehearsals.** Nodes' disks took up to 174 s to fill mapped buffers, so the nodes get five cores and 20 GiB, and hold the buffers in memory. Servers' disks slowed down after 11 GB.
+So we now expect 130 s for the save, 170 s for its restart, which has two rounds of pages, and 165 s with three faults.
+
 ## The question for the whole
 
 The save and the restart have been rewritten since the first sixteenth, below. On default settings, do 8,192 ranks on 512 nodes keep the times of a sixteenth?
