@@ -83,7 +83,7 @@ class Call:
         began, met, ended = min(self.all("began")), median(self.all("met")), max(self.all("ended"))
         print(f"Untimed: {met - began:.0f} s to meet, {self.start - met:.0f} s to prepare, and {ended - self.end:.0f} s afterwards.")
         filled = {one.host: time - met for one in self.returns if (time := one.finished(met, self.start, "written"))}
-        if filled and self.verb != "bare":
+        if filled and self.report and json.loads(self.report)["mapped_buffers"]:
             slowest = (f"{host} {filled[host]:.0f} s" for host in sorted(filled, key=lambda host: -filled[host])[:LAST_SHOWN])
             print(f"The median node filled its buffers in {median(filled.values()):.0f} s. The slowest took: {', '.join(slowest)}.")
         events = sum((Counter(machine.fields["events"]) for machine in self.machines), Counter[str]())
