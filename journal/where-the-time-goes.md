@@ -30,7 +30,7 @@ The load is 2,187.5 GB that do not compress, in 269 million pieces. A node has t
 
 These are **virtual machines**, whose network is tunnels that run on their own cores. Each line is **one run** of a release build of 9c677f15, with the log of requests on.
 **No setting had to change**, and no machine was left out. Only `node_ports` was set, and buffers were mapped from files. No call failed, and both restarts found every byte right. The last save was not read by a restart.
-[0.2's whole](full-size.md) had 256 servers for 512 nodes, no encryption and no read-back, so its times do not compare with these. [The full tables](results/machines/full-0.3.md).
+[0.2's whole](full-size.md) had 256 servers for 512 nodes, no encryption and no read-back, so its times do not compare with these. [The full tables](results/machines/55-percent-9c677f15.md).
 
 **The limit is 50.5 s.** That is `bare`: with none of Sheaf's code, the nodes send the same bytes and their parity over TCP, and the servers write and sync them. Half of its nodes had returned at 43.8 s, and 90% at 46.4.
 It sends the other way than a restart does, and charges nothing for the hop to a separate aggregator.

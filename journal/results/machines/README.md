@@ -47,4 +47,4 @@ The last two come from samples five seconds apart, which lack one server.
 `sixteenth-09a346f2.jsonl` has the unedited reports of [where-the-time-goes.md](../../where-the-time-goes.md), in the order in which they ran.
 `sixteenth-09a346f2.md` is what `table.py --step 15` printed for them, and `sixteenth-09a346f2-profiles.txt` has four profiles of 5 s. In those two, only the names of machines and of the tunnel were changed.
 The three files `sixteenth-9c677f15*` are the same for the sixteenth after the rewrites. Its lines `in-job`, `in-job-restart` and `bare` are of 9688b72b.
-The three files `full-0.3*` are the same for the largest share that could be had, which is **55% of the whole**, at 9c677f15.
+The three files `55-percent-9c677f15*` are the same for **55% of the whole**.
