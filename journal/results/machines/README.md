@@ -48,3 +48,6 @@ The last two come from samples five seconds apart, which lack one server.
 `sixteenth-09a346f2.md` is what `table.py --step 15` printed for them, and `sixteenth-09a346f2-profiles.txt` has four profiles of 5 s. In those two, only the names of machines and of the tunnel were changed.
 The three files `sixteenth-9c677f15*` are the same for the sixteenth after the rewrites. Its lines `in-job`, `in-job-restart` and `bare` are of 9688b72b.
 The three files `55-percent-9c677f15*` are the same for **55% of the whole**.
+
+`full-0.3.jsonl` has the unedited reports of [the whole load](../../where-the-time-goes.md#the-whole-load-on-500-machines), 4 TB at 5317677e: the save, and its restart.
+`full-0.3.md` has their tables and those of `bare`, with the machines' names changed. The two files `full-0.3-rehearsals*` are the same for the two small clusters before it. The first line is of the first.
