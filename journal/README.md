@@ -193,7 +193,7 @@ Older entries use words that the code has since dropped:
 | [plain-write](plain-write.md) | Saves on 80 machines, against a plain write of the same bytes |
 | [scale](scale.md) | 8,192 ranks on one machine, and 100,000 in a simulation |
 | [full-size](full-size.md) | 4 TB from 512 nodes, with 0.2 |
-| [where-the-time-goes](where-the-time-goes.md) | 55% of Cirrus-9 on 500 machines, and a sixteenth before and after the rewrites: phases, tails, single requests, and what was busy or waiting |
+| [where-the-time-goes](where-the-time-goes.md) | Cirrus-9's 4 TB on 500 machines, 55% of it with faults, and a sixteenth before and after the rewrites: phases, tails, single requests, and what was busy or waiting |
 | [cost-of-fixes](cost-of-fixes.md) | Full saves, partial saves and MPI-IO, before and after the fixes of bugs |
 | [long-saves-trial](long-saves-trial.md) | Paced saves of two minutes on tight disks, with each fault |
 | [recorded-checks](recorded-checks.md) | What the recorded check found, before and after those fixes |

@@ -13,6 +13,89 @@ The fastest servers take 1.4 times the mean, so about one in twenty fills its di
 **After the rehearsals.** Nodes' disks took up to 174 s to fill mapped buffers, so the nodes get five cores and 20 GiB, and hold the buffers in memory. Servers' disks slowed down after 11 GB.
 So we now expect 130 s for the save, 170 s for its restart, which has two rounds of pages, and 165 s with three faults.
 
+### The times
+
+**4 TB were saved in 96.8 s, and restored on another grid in 129.4 s, with every byte right.** Both miss their targets, of 60 and 75 s.
+**The question about faults has no answer.** The machines' time ran out, so neither separate aggregators nor any fault was run at this size. The largest run with faults is still [55%](#55-of-the-whole).
+
+The load is the whole: 4,000 GB that do not compress, in 491,551,522 pieces, from 8,192 ranks. These are **virtual machines**, whose network is tunnels that run on their own cores.
+Each line is **one run** of a release build of 5317677e, with the log of requests on. Only `node_ports` was set. No call failed, and no machine was left out. [The full tables](results/machines/full-0.3.md).
+
+**The shape is not the one that the targets were set for**, which has 915 machines. We asked for 500, the most that could be had before.
+
+| | the targets' shape | this run |
+| --- | --- | --- |
+| nodes | 512, with two cores and 16 ranks each | 256, with five cores and 32 ranks each |
+| the ranks' buffers | mapped from files | in memory |
+| servers, of one core | 400, which get 11.3 GB each | 240, which get 18.8 GB each |
+
+The servers' cores are the limit, so having fewer costs time. Fewer and larger nodes probably gain some, and leave 512 nodes untried. [0.2's whole](full-size.md) had 512 nodes and 256 servers, and neither encryption nor a read-back.
+
+**The limit is about 74 s, which is scaled and not measured.** `bare` took 44.5 s for 2,400 GB. It gives its fastest server 1.5 times the mean, so at 4 TB it would have filled that disk.
+If only the time up to its 90% mark is scaled, and not its tail, the limit is 70 s. So 60 s was out of reach on these servers.
+
+| | save, aggregators in the job | its restart, on another grid |
+| --- | --- | --- |
+| **seconds; times the limit** | **96.8; 1.30** | **129.4; 1.74** |
+| the target; the first prediction, and the second | 60; 120, 130 | 75; 145, 170 |
+| at 55%, times its limit | 1.67 | 1.87 |
+| *Seconds until half, 90% and all had finished* | | |
+| plan: the first request for data | 2.0, 2.2, 3.2 | 2.3, 3.6, 3.6 |
+| transfer: nodes | 77.2, 79.7, 94.3 | 121.3, 123.2, 127.0 |
+| transfer: servers | 81.6, 90.7, 92.0 | 120.9, 122.1, 124.3 |
+| seal: servers | 82.9, 92.1, 96.3 | |
+| read-back: servers' disks | 83.0, 91.5, 92.7 | |
+| commit, and all ranks return | 96.7, 96.8, 96.8 | 129.3, 129.3, 129.4 |
+| *The typical request, and the slowest 1%* | | |
+| a stripe's write or read, ms | 171; 501 | 75; 501 |
+| between nodes, ms | | 4; 609, of 0.3 MB |
+| a seal, ms; and the slowest | 75; 816; 1,466 | |
+| a task, s | 18; 34 | 4; 11 |
+| *Percent of the time, up to the 90%* | *nodes; servers* | *nodes; servers* |
+| computing: Sheaf's own code | 4; 8 | 4; 6 |
+| sending and writing: its system calls | 2; 9 | 2; 7 |
+| sending: the tunnel's process | 5; 15 | 4; 19 |
+| the rest of the kernel, mostly for the tunnel | 4; 27 | 9; 13 |
+| stolen by the host | 9; 26 | 8; 17 |
+| waiting for its disk | 0; 1 | 0; 1 |
+| waiting for servers | **70**; | **38**; |
+| waiting for nodes, or for both | 0; | 10; |
+| waiting to be asked | 5; 14 | **26; 36** |
+| *Why the last were last* | three nodes with 49 to 58% stolen | three waves, each of which waited for a few tasks |
+| *Peak memory, MB; and its limit* | | |
+| the library, on a node of 32 ranks | 354; 576 | 437; 574 |
+| a server | 169; 512 | 171; 512 |
+
+### Where those seconds went
+
+- **The save fills the servers' cores for 75 s.** From 15 to 75 s they are 1% idle and take 247 MB/s each, where `bare` gives them 300. It sends 1.127 bytes for each one saved, and parity needs 1.125.
+- **Its last 17 s are three slow nodes, and the seal.** Nine nodes in ten had finished at 80 s. The last needed four times the median's processor time for a byte. No disk stalled at the seal, which cost 11 s at 55%.
+- **The restart has three waves, and the servers stand nearly still for a third of it.** Within a wave they send 213 MB/s each, at which rate it would take 82 s.
+  They send little until 5 s, from 30 to 51, from 90 to 100, and after 121. From 38 to 49 s fewer than ten tasks were left of 512, and their readers were nearly idle.
+  Only three nodes were busy then, with 32 to 70% stolen, and they received about 100 MB/s each. That the tasks waited for those is inferred, and so is that the waves are rounds of pages.
+  A node here has twice the pieces that it has among 512. **Letting a round begin before the last has ended is the next thing to try**, and could gain up to 30 s.
+- **The restart still reads twice.** It gave up 6.1% of its reads with no fault, and the servers read 5% more than was wanted. It revoked 423 grants. All 385 whose lines of log were kept had lost a race.
+- **The catalog's one-core machines are near their limit.** They were 66% busy in the save, without what was stolen, and 51% during `bare`, when no job runs. At 55% that was 28%.
+  In the first 80 s after the cluster's start they were about 85% busy, stolen time included, and etcd's leader was asked four times to hand over. `sheaf status`, run on one of them, showed 68 processes as down after up to 40 s.
+  Those are the "down at the start" of the tables. Every server then took at least 11 GB. Do not give 400 servers such a catalog.
+
+### The rehearsals, and what we got wrong
+
+Each line is one run, with 20 servers and the whole's load on each node ([tables](results/machines/full-0.3-rehearsals.md)). No call failed, and both restarts found every byte right.
+
+| | save | restart |
+| --- | ---: | ---: |
+| 328 GB, 21 three-core nodes, mapped buffers, and the whole's load on each server | 129.3 | not run |
+| 188 GB, 12 five-core nodes, buffers in memory. `bare` scales to 46.6 | 49.4 | 131.4 |
+| the same with an aggregator on every node: one killed at 16 s, one paused at 26, a server lost with its disk at 46 | 77.9 | 131.4 |
+
+A separate aggregator took 182 MB of its 256. **Those restarts are slow, at 2.8 times the limit.** Twelve nodes are too few to be scattered to, so three quarters of the bytes passed between nodes, and the servers were two thirds idle.
+Requests to the slowest node took four or five times as long as the median's.
+
+Both predictions were too slow. These servers took a fifth more a second than those at 55%, and their disks did not slow down as the first rehearsal's had.
+None filled its disk: the fullest took 1.26 times the mean, and had 2 GB left.
+**We planned too little time around the calls.** Starting the machines and copying to them took 365 s, and the three lines spent 225 s outside their calls. After the restart 205 s were left, too few for a save with faults and the copying of its records.
+
 ## The question for the whole
 
 The save and the restart have been rewritten since the first sixteenth, below. On default settings, do 8,192 ranks on 512 nodes keep the times of a sixteenth?
