@@ -51,3 +51,17 @@ Two locks could also silence a rank while one copy stalls: a reader of the loan 
 | the relaxed mode of capture; the look for a reset; reading gaps before a load | the one test of each |
 
 With planes of 64 rows of 240 bytes, a save made less than one copy for 32 KiB, and a load less than one for 10 KiB.
+
+## A second try, before 0.3.0
+
+An H200 was asked for three more times, twelve minutes apart, and none could be started. So the refusal ships, and it too has still not met a real driver. Nor has `sheaf.torch` met a CUDA tensor.
+
+The device path was brought back on top of 5317677e for that try, and not kept:
+
+| | |
+| --- | --- |
+| reverting f6a73236 | only `CHANGELOG.md` conflicts. Clippy and Python's lint pass |
+| against the stand-in, on a loaded machine | both files named `test_gpu.py` passed five times of five, without the class that needs a real GPU. So did `test_torch.py`, on the processor |
+| the simulator's `jobs`, seeds 1 to 3 | the same traces as without it |
+
+On a GPU that others share, mind two of the tests. One takes all but a sixteenth of the device's memory, so it must run alone. Another calls `cuDevicePrimaryCtxReset`.
