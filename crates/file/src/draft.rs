@@ -19,7 +19,7 @@ use sheaf_core::provisional::Edits;
 
 use crate::access::{Access, AccessRuns};
 use crate::buffer::WriteBuffer;
-use crate::exchange::{self, Exchange, ExchangeFile};
+use crate::exchange::{self, Exchange, ExchangeFile, ExchangeKind};
 use crate::held::ConnectHolders;
 use crate::last_read::{self, Source};
 use crate::memory::{DestinationBytes, SourceBytes};
@@ -215,7 +215,7 @@ impl OpenDraft {
         let must_compress = || comm.any(self.stored.session.always_compresses());
         if total >= BULK << 20 && Self::suits_exchange(comm, runs) && !must_compress() {
             self.publish_all(comm, PublishGoal::Visible)?;
-            comm.agree(Exchange::run(comm, self, runs, &*memory, true))?;
+            comm.agree(Exchange::run(comm, self, runs, &*memory, ExchangeKind::Write))?;
             return self.publish_all(comm, PublishGoal::Visible);
         }
         let needs_save = match total >= BULK << 20 {
@@ -334,7 +334,7 @@ impl OpenDraft {
         comm.size > 1 || !self.buffer.is_empty() || self.stored.overlay().end() > 0
     }
 
-    /// Whether a read is better made by the aggregators.
+    /// Whether a read is better made in an exchange, or by the aggregators.
     fn needs_load(&mut self, comm: Comm, runs: &dyn AccessRuns) -> Result<bool> {
         let is_scattered = || runs.hull().len() >= runs.length() + WASTED_BYTES;
         let is_shared_work = || match Self::may_interleave(comm) {
@@ -352,6 +352,21 @@ impl OpenDraft {
         Ok(!(may_go_alone && self.stored.can_read_thriftily(runs, MOST_FETCHED_FOR_EACH_BYTE)?))
     }
 
+    /// Collective. The exchange that would make a read better than the aggregators, if any.
+    fn exchange_for_read(&self, comm: Comm, runs: &dyn Access) -> Option<ExchangeKind> {
+        if Self::suits_exchange(comm, runs) {
+            return Some(ExchangeKind::Read);
+        }
+        // In a folder, the aggregators of a job on one node have one core between them.
+        let session = self.stored.session;
+        let is_one_core = session.folder().is_some() && {
+            let [highest, not_lowest] = comm.max_each([session.node(), !session.node()]);
+            highest == !not_lowest
+        };
+        let is_dense = || exchange::covers(comm, runs, MOST_FETCHED_FOR_EACH_BYTE);
+        (is_one_core && Self::may_interleave(comm) && is_dense()).then_some(ExchangeKind::LeanRead)
+    }
+
     fn read_stored(
         &mut self,
         comm: Comm,
@@ -360,11 +375,13 @@ impl OpenDraft {
     ) -> Result<u64> {
         let ready = self.stored.refresh().and_then(|()| self.needs_load(comm, runs));
         if !comm.any(comm.agree(ready)?) {
-            return comm.agree(self.stored.read_directly(runs, &*memory));
+            return comm.agree(self.stored.read_directly(runs, &*memory, true));
         }
-        if Self::suits_exchange(comm, runs) && self.can_all_read_directly(comm, runs)? {
+        if let Some(kind) = self.exchange_for_read(comm, runs)
+            && self.can_all_read_directly(comm, runs)?
+        {
             return comm
-                .agree(Exchange::run(comm, self, runs, &*memory, false))
+                .agree(Exchange::run(comm, self, runs, &*memory, kind))
                 .map(|()| runs.length());
         }
         let whole = runs.spans().next().filter(|(piece, _)| piece.length == runs.length());
@@ -845,9 +862,10 @@ impl OpenDraft {
 }
 
 impl ExchangeFile for OpenDraft {
-    fn read(&mut self, offset: u64, into: &mut [u8]) -> Result<usize> {
+    fn read(&mut self, offset: u64, into: &mut [u8], may_stream: bool) -> Result<usize> {
         let span = (Piece { offset, length: into.len() as u64 }, 0);
-        Ok(self.stored.read_directly(&span, &DestinationBytes(Mutex::new(into)))? as usize)
+        Ok(self.stored.read_directly(&span, &DestinationBytes(Mutex::new(into)), may_stream)?
+            as usize)
     }
 
     /// The bytes are left unpublished.

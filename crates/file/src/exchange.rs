@@ -1,6 +1,8 @@
-//! Two-phase I/O among the ranks of a collective call, for pieces too small to move one by one.
+//! Two-phase I/O among the ranks of a collective call, for pieces too small to move one by one, and
+//! for reads whose pieces are stored among those of other ranks.
 //!
-//! That is much faster than a save or a load, in which the aggregators list and merge every piece.
+//! That is much faster than a save or a load, in which the aggregators list and merge every piece,
+//! and in a folder have only their leader's core.
 //!
 //! The range of the call is cut into one contiguous *domain* for each rank, in whole windows. Each
 //! rank reads or writes its own domain for all ranks, one *window* of [`WINDOW`] bytes in each
@@ -11,6 +13,7 @@ mod window;
 
 use std::ops::Range;
 
+use sheaf::drafts::ByteRange;
 use sheaf::{RankMemory, SheafError};
 use sheaf_core::open_file::ByteBuffer;
 
@@ -24,20 +27,31 @@ use sheaf_core::comm::Comm;
 /// The fewest pieces that each rank must have for an exchange. Promise 6 (bounded memory) allows a
 /// rank 32 bytes a piece, and for this many pieces that covers the exchange's buffers.
 const LEAST_RUNS: usize = 1 << 17;
+/// The most bytes in a message of a [lean read](ExchangeKind::LeanRead).
+const LEAN_MESSAGE: u64 = 128 << 10;
 /// Stands for the next offset of a domain in which nothing is left.
 const NONE: u64 = u64::MAX;
 
 /// Collective. Whether every rank has many pieces, which ascend, and together they leave no gap.
 pub fn is_suitable(comm: Comm, access: &dyn Access) -> bool {
-    if !comm.can_swap() {
+    let has_few_runs = access.spans().nth(LEAST_RUNS - 1).is_none();
+    !comm.any(has_few_runs) && covers(comm, access, 1)
+}
+
+/// Collective. Whether every rank's pieces ascend, and together they span at most so many `times` their bytes.
+pub fn covers(comm: Comm, access: &dyn Access, times: u64) -> bool {
+    if !comm.can_swap() || comm.any(!access.ascends()) {
         return false;
     }
-    let is_unfit = !access.ascends() || access.spans().nth(LEAST_RUNS - 1).is_none();
-    if comm.any(is_unfit) {
-        return false;
-    }
-    let hull = access.hull_of_all(comm);
-    comm.sum(access.length()) >= hull.end - hull.start
+    comm.sum(access.length()) >= access.hull_of_all(comm).len().div_ceil(times)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ExchangeKind {
+    Write,
+    Read,
+    /// A read with too few pieces to pay for large messages. It reads nothing ahead either.
+    LeanRead,
 }
 
 /// A part of this rank's access, on its way to or from the window of another `rank`.
@@ -52,7 +66,9 @@ pub struct Exchange<'a, T: ExchangeFile> {
     file: &'a mut T,
     access: &'a dyn Access,
     memory: &'a dyn RankMemory,
-    writes: bool,
+    kind: ExchangeKind,
+    /// Where the last byte of any rank's access ends.
+    end: u64,
     /// For each domain, the positions of the access that are still to be moved.
     rest: Vec<Range<u64>>,
     window: ExchangeWindow,
@@ -67,23 +83,25 @@ pub struct Exchange<'a, T: ExchangeFile> {
 }
 
 impl<'a, T: ExchangeFile> Exchange<'a, T> {
-    /// Moves the bytes of each rank's access, which must be [suitable](is_suitable).
+    /// Moves the bytes of each rank's access, which must [ascend](covers).
     pub fn run(
         comm: Comm,
         file: &'a mut T,
         access: &'a dyn Access,
         memory: &'a dyn RankMemory,
-        writes: bool,
+        kind: ExchangeKind,
     ) -> Result<()> {
         // No rank can leave once the rounds have begun, so each gets its memory now.
         let message = || comm.agree(MappedBuffer::with_room_for(WINDOW).map_err(SheafError::from));
+        let hull = access.hull_of_all(comm);
         let mut exchange = Self {
             comm,
             file,
             access,
             memory,
-            writes,
-            rest: domains(comm, access),
+            kind,
+            end: hull.end,
+            rest: domains(comm, access, hull),
             window: comm.agree(ExchangeWindow::new())?,
             own_list: Vec::new(),
             own_bytes: message()?,
@@ -91,7 +109,9 @@ impl<'a, T: ExchangeFile> Exchange<'a, T> {
             other_bytes: message()?,
             outcome: Ok(()),
         };
-        while exchange.round() {}
+        // A read that went on would wait out the same fault for each window.
+        let writes = kind == ExchangeKind::Write;
+        while exchange.round() && (writes || !comm.any(exchange.outcome.is_err())) {}
         exchange.outcome
     }
 
@@ -121,21 +141,26 @@ impl<'a, T: ExchangeFile> Exchange<'a, T> {
         let theirs = self.comm.transpose(&mine);
         let first = firsts[rank as usize];
         let own = windows[rank as usize];
-        if !self.writes && first != NONE {
-            let loaded = self.window.load(self.file, own, (first - own) as usize);
+        let (writes, is_lean) =
+            (self.kind == ExchangeKind::Write, self.kind == ExchangeKind::LeanRead);
+        if !writes && first != NONE {
+            let loaded =
+                self.window.load(self.file, own, ByteRange::new(first, self.end), !is_lean);
             self.note(loaded);
         }
+        let most = if is_lean { LEAN_MESSAGE } else { WINDOW };
         for step in 0..size {
             let to = ((rank + step) % size) as usize;
             let from = ((rank + size - step) % size) as usize;
-            if mine[to] > 0 || theirs[from] > 0 {
-                let positions = self.rest[to].start..self.rest[to].start + mine[to];
+            for done in (0..mine[to].max(theirs[from])).step_by(most as usize) {
+                let length = mine[to].saturating_sub(done).min(most);
+                let positions = self.rest[to].start..self.rest[to].start + length;
                 self.rest[to].start = positions.end;
                 let delivery = Delivery { rank: to as u32, window: windows[to], positions };
-                self.meet(delivery, from as u32, theirs[from] > 0);
+                self.meet(delivery, from as u32, theirs[from] > done);
             }
         }
-        if self.writes {
+        if writes {
             let stored = self.window.store(self.file, own);
             self.note(stored);
         }
@@ -170,7 +195,7 @@ impl<'a, T: ExchangeFile> Exchange<'a, T> {
         other_bytes.resize(other_sizes[1]);
         comm.swap(to, bytemuck::cast_slice(own_list), from, bytemuck::cast_slice_mut(other_list));
 
-        if self.writes {
+        if self.kind == ExchangeKind::Write {
             access.pack(positions.start, self.memory, own_bytes);
             comm.swap(to, own_bytes, from, other_bytes);
             self.window.put(other_list, other_bytes);
@@ -183,8 +208,7 @@ impl<'a, T: ExchangeFile> Exchange<'a, T> {
 }
 
 /// The positions of `access` that are in each rank's domain.
-fn domains(comm: Comm, access: &dyn Access) -> Vec<Range<u64>> {
-    let hull = access.hull_of_all(comm);
+fn domains(comm: Comm, access: &dyn Access, hull: ByteRange) -> Vec<Range<u64>> {
     let start = hull.start / WINDOW * WINDOW;
     let each = (hull.end - start).div_ceil(comm.size.into()).next_multiple_of(WINDOW);
     let mut done = 0;

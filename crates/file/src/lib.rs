@@ -12,7 +12,7 @@
 //! | `buffer`, within the `budget` of all files | small writes |
 //! | `stored` | what a rank stores or fetches by itself |
 //! | `held` | collective writes, which stay with their ranks until somebody needs them |
-//! | `exchange` | collective calls whose tiny pieces leave no gap |
+//! | `exchange` | collective calls whose tiny pieces leave no gap, and reads on another grid |
 //! | `team` | bulk data, which the aggregators save or load |
 //!
 //! In an open of HDF5's, `coherence` comes before each independent call, and `audience` shows its writes

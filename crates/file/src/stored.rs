@@ -481,8 +481,14 @@ impl StoredBytes {
         })
     }
 
-    pub fn read_directly(&mut self, runs: &dyn AccessRuns, memory: &dyn RankMemory) -> Result<u64> {
-        let read = self.with_reader(|it| it.map(|it| it.read(runs.spans(), memory)).transpose());
+    pub fn read_directly(
+        &mut self,
+        runs: &dyn AccessRuns,
+        memory: &dyn RankMemory,
+        may_stream: bool,
+    ) -> Result<u64> {
+        let read = self
+            .with_reader(|it| it.map(|it| it.read(runs.spans(), memory, may_stream)).transpose());
         match read? {
             Some(moved) => Ok(moved),
             None => Err(Status::Unavailable.because("the file has changed under a read")),

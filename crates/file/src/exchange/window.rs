@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
+use sheaf::drafts::ByteRange;
 use sheaf_core::open_file::ByteBuffer;
 
 use crate::Result;
@@ -15,7 +16,7 @@ pub const WINDOW: u64 = 1 << 20;
 /// The file that an exchange reads or writes.
 pub trait ExchangeFile {
     /// Fills `into` as far as the file goes, and says how far that was.
-    fn read(&mut self, offset: u64, into: &mut [u8]) -> Result<usize>;
+    fn read(&mut self, offset: u64, into: &mut [u8], may_stream: bool) -> Result<usize>;
 
     fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<()>;
 }
@@ -100,15 +101,18 @@ impl ExchangeWindow {
         Strided::each(list, |place, part| packed[part].copy_from_slice(&bytes[place]));
     }
 
-    /// Loads the window that starts at `offset` of the file, skipping its first `within` bytes.
+    /// Loads the window that starts at `offset` of the file, as far as it lies in `wanted`.
     pub fn load<T: ExchangeFile>(
         &mut self,
         file: &mut T,
         offset: u64,
-        within: usize,
+        wanted: ByteRange,
+        may_stream: bool,
     ) -> Result<()> {
-        let found = file.read(offset + within as u64, &mut self.bytes[within..])?;
-        self.bytes[within + found..].fill(0);
+        let end = (wanted.end - offset).min(WINDOW);
+        let part = &mut self.bytes[(wanted.start - offset) as usize..end as usize];
+        let found = file.read(wanted.start, part, may_stream)?;
+        part[found..].fill(0);
         Ok(())
     }
 

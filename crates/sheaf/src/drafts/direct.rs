@@ -126,11 +126,13 @@ impl DirectReader {
         self.footprint
     }
 
-    /// Reads `spans` up to the end of the file, and says how many bytes that was.
+    /// Reads `spans` up to the end of the file, and says how many bytes that was. If it `may_stream`, it reads
+    /// ahead of reads that are evenly spaced.
     pub fn read(
         &self,
         spans: impl Iterator<Item = MemorySpan> + Send,
         memory: &dyn RankMemory,
+        may_stream: bool,
     ) -> Result<u64, SheafError> {
         let mut moved = 0;
         let mut ranges = self.within_file(spans).inspect(|(range, _)| moved += range.len());
@@ -145,6 +147,7 @@ impl DirectReader {
         }
         let is_degraded = self.access.is_degraded();
         if let Some((range, position)) = only
+            && may_stream
             && !is_degraded
             && self.read_from_stream(range, position, memory)
         {
