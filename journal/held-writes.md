@@ -89,6 +89,45 @@ So the save is 11 times as fast in the calmest pair. **In that pair the restart 
   with most rows. The open and the close add about 40 ms. Joining those reductions into two or three is the next step. HDF5's own share of the time was not measured.
 - **Their restart** waits likewise. In a profile of eight ranks, Sheaf's own time went to walking lists of extents: each read compares its pieces with the index of every rank's layer.
 - **8 MB** is the fixed cost of a draft. With four ranks, a trace has over 400 system calls on the folder in the open, 300 in the revision, and 1,100 from the commit to the next open. Nothing was tried there.
-- **2 GB on another grid** was not profiled. Its time suggests the aggregators, on the leader's one core, which now also interleave 32 layers.
+- **2 GB on another grid** went through the leader's one core, as did the restart in `flat`. The next section changes that.
 
 The exchange and the read caches stay, since more than 64 ranks and tiny pieces still need them. Many variables on more than 64 ranks still cost a save each.
+
+## A restart on another grid
+
+The narrowest of the 24 readers has a fifth of the widest writer's rows, so it would fetch five times its bytes. One such rank sent the whole call to the aggregators, which in a folder are the leader's one core.
+The leader then did over half of all the work, mostly copying, while the other ranks waited.
+
+Reading only the wanted parts cannot help, since a checksum covers 64 KiB, which is more than a row. So such reads now use the exchange that tiny pieces had.
+Each rank reads whole windows of its own domain, and hands out their bytes. Messages have 128 KiB, so it takes 1.25 MiB a rank, and needs no least number of pieces.
+
+**Nothing here was timed on an idle machine.** The load was 100 to 170 on 32 cores, and the build was the optimised debug one. *Work* is milliseconds of `perf`'s samples outside MPI's waits and the scheduler,
+the median of three restarts from memory. These are 500 MB of the case `large`, saved on 32 ranks and read on 24.
+
+| | MB read | work of all ranks | of the busiest | ms under that load |
+| --- | --- | --- | --- | --- |
+| ROMIO | 500 | 574 | 322 | 568 to 1,455 |
+| the aggregators, as before | 550 | 1,165 | 640 | 1,328 to 1,767 |
+| every rank by itself | 1,373 | 2,006 | 147 | 1,230 to 1,449 |
+| the exchange, reading ahead | 833 | 2,026 | 99 | 1,782 to 2,938 |
+| **the exchange** | 766 | 1,834 | 95 | 2,204 to 3,065 |
+
+- Every rank by itself needs no waiting, but reads 2.7 times the file, and 3.6 times in `flat`. On a local disk such reads bypass the page cache, so a slow one would have lost.
+- Reading ahead is off. Its windows end where an entry does, which makes them tiny among interleaved layers: eight ranks read 909 MB for 252 MB of `columns`, and 273 without it.
+
+Other shapes, before and after:
+
+| | MB read | work of the busiest |
+| --- | --- | --- |
+| 500 MB in `flat`, on the same 32 ranks | 505; 506 | 503; 54 |
+| 250 MB, saved on 24 ranks and read on 32 | 282; 372 | 328; 48 |
+| 252 MB of `columns` through PnetCDF, 32 ranks and then 24 | 296; 537 | 454; 125 |
+
+From a cold local disk, the two restarts of 250 MB, on 32 ranks and on 24, took 582 MB from the device together, and 522 before.
+
+The ranks of an exchange wait for each other, so the busiest one's work is only a lower bound. **With several processes for each core, these restarts take 1.5 to 3 times as long as before.**
+A model of the schedule, with 0.7 to 1.5 ms to load a window and 0.18 ms a MiB for each copy, gives 0.39 to 0.46 s for 2 GB on 24 idle cores, where 1.9 s was measured before.
+For 8 or 16 ranks it gives 0.7 to 1.0 s. That is worth a few leaders at most, so jobs on several nodes keep the aggregators. So do servers.
+
+**400 small variables** take neither route, and are as they were. On 24 ranks they read 2,066 MB for 100 MB. A rank needs a little of up to 16 layers, and its cache holds 16 blocks at most.
+But copying is a small part of their profile, in which waiting and the search of extents lead.
