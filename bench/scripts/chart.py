@@ -4,15 +4,19 @@
 There is a row for each pattern and a column for each number of ranks. A bar is the rate of the
 median save over all rounds, and its whisker reaches to the worst. A save that was given up counts
 as if it had ended then, and a figure that rests on one is marked as a bound.
+
+With --manual it draws the first table of docs/figures.md instead, which gives docs/chart.svg.
 """
 
 import argparse
 import json
+import re
 import statistics
 import sys
 from collections import defaultdict
+from collections.abc import Iterator
 from html import escape
-from itertools import product
+from itertools import dropwhile, product, takewhile
 from pathlib import Path
 
 # Those that are drawn, in order. Any other version of Sheaf follows the first.
@@ -23,6 +27,7 @@ STYLES = {
     "disk": ("#9aa0a6", "the limit: bare disk, less parity"),
 }
 OTHER_VERSION = "#8fbce6"
+MANUAL_COLOURS = ["#0b5cad", OTHER_VERSION, "#2e8b57", "#e08a1e", "#9aa0a6"]
 ONLY_LISTED = ["ROMIO-overwrite", "plain"]
 PATTERNS = {
     "cirrus": "Cirrus-9",
@@ -169,13 +174,57 @@ def chart(runs):
     yield "</svg>"
 
 
+def first_table(path: str) -> list[list[str]]:
+    """The cells of a page's first table, without the rule under its heading."""
+    lines = dropwhile(lambda line: not line.startswith("|"), Path(path).read_text().splitlines())
+    names, _, *rows = ([cell.strip() for cell in line.split("|")[1:-1]] for line in takewhile(bool, lines))
+    return [names, *rows]
+
+
+def time_bars(cells: list[str], x: int, y: int) -> Iterator[str]:
+    """A bar for each cell, such as "126 (98–222)", on a scale at which the longest fills the column."""
+    medians = [re.sub(r" \(.*", "", cell) for cell in cells]
+    bars = [(float(median.replace(",", "")), median, colour) for median, colour in zip(medians, MANUAL_COLOURS) if median]
+    scale = (COLUMN - FIGURE) / max(time for time, _, _ in bars)
+    for index, (time, label, colour) in enumerate(bars):
+        top = y + index * BAR
+        yield box(x, top, time * scale, BAR - 1, colour) + text(x + time * scale + 4, top + BAR - 3, label, 'font-size="11"')
+
+
+def manual_chart(path: str) -> Iterator[str]:
+    """A row of the table is named "MEDIUM: CALL". Each medium gets a column, and each call a group of bars."""
+    (_, *systems), *rows = first_table(path)
+    cells = {tuple(name.split(": ")): figures for name, *figures in rows}
+    media, calls = (list(dict.fromkeys(names)) for names in zip(*cells))
+    left = 2 * LEFT
+    tops = [TOP]
+    for call in calls:
+        tops.append(tops[-1] + BAR * sum(map(bool, cells[media[0], call])) + GAP)
+    width, height = left + COLUMN * len(media), tops[-1]
+    yield (f'<svg xmlns="http://www.w3.org/2000/svg" width="{width}" height="{height}" '
+           f'viewBox="0 0 {width} {height}" font-family="sans-serif" font-size="13" fill="#202124">')
+    yield box(0, 0, width, height, "#fff")
+    yield text(LEFT, 20, "Milliseconds on one machine with 32 ranks. Shorter is better, and each group has its own scale.",
+               'font-weight="bold"')
+    yield from legend({system: (colour, system) for system, colour in zip(systems, MANUAL_COLOURS)}, 44)
+    for call, top, bottom in zip(calls, tops, tops[1:]):
+        yield text(left - 8, (top + bottom - GAP) / 2 + 4, call, 'text-anchor="end"')
+    for column, medium in enumerate(media):
+        x = left + column * COLUMN
+        yield text(x, TOP - 8, medium, 'font-weight="bold"')
+        for call, top in zip(calls, tops):
+            yield from time_bars(cells[medium, call], x, top)
+    yield "</svg>"
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("results", nargs="+")
     for name, view, what in [("table", table, "MB/s"), ("ratios", ratios, "Sheaf against the others")]:
         parser.add_argument(f"--{name}", dest="view", action="store_const", const=view, help=what)
+    parser.add_argument("--manual", action="store_true", help="draw the first table of a Markdown page")
     args = parser.parse_args()
-    print("\n".join((args.view or chart)(read(args.results))))
+    print("\n".join(manual_chart(args.results[0]) if args.manual else (args.view or chart)(read(args.results))))
 
 
 if __name__ == "__main__":
