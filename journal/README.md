@@ -195,6 +195,7 @@ Older entries use words that the code has since dropped:
 | [full-size](full-size.md) | 4 TB from 512 nodes, with 0.2 |
 | [where-the-time-goes](where-the-time-goes.md) | Cirrus-9's 4 TB on 500 machines, 55% of it with faults, and a sixteenth before and after the rewrites: phases, tails, single requests, and what was busy or waiting |
 | [cost-of-fixes](cost-of-fixes.md) | Full saves, partial saves and MPI-IO, before and after the fixes of bugs |
+| [release-0.3](release-0.3.md) | 0.3 on one machine, beside earlier builds, ADIOS2, ROMIO and the hardware, and which targets it meets |
 | [long-saves-trial](long-saves-trial.md) | Paced saves of two minutes on tight disks, with each fault |
 | [recorded-checks](recorded-checks.md) | What the recorded check found, before and after those fixes |
 | [rows-outside-the-check](rows-outside-the-check.md) | The tests of the promises that it does not reach, other projects' tests, and chaos |
