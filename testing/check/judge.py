@@ -4,15 +4,18 @@ from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+import goals
+import keeping
 from content import CONFLICT, CORRUPT, EXPIRED, INVALID, JUNK, NO_SPACE, NOT_COMMITTED, OK, PEER_LOST, STATUSES, UNAVAILABLE
-from history import LOOKS, REMOVALS, SAVES, History
+from history import LOOKS, REMOVALS, SAVES, History, Version
 from record import GRACE, TOTAL, Record, covered, crowded, events_of, touches
 from ways import count_ways
 
 MB = 10**6
 HELD_UP = 20  # seconds, for a call that has only other jobs' trouble to put up with
 ROWS = [*range(1, 15), *range(16, 27), 28, 29, 30, 31, 33, 34, 36, 37, 38, 40, 41, 42, 47, 48, 49, 50, 53, 55, 56, 57, 58, *range(64, 68), *range(71, 77)]
-HEAVY_ROWS = [83, 84, 88]
+ROWS += [88, 140, *range(241, 246), 291]
+HEAVY_ROWS = [83, 84]
 
 
 class Judge:
@@ -25,7 +28,8 @@ class Judge:
         for call in self.record.calls:
             if call.file and call.verb != "probe" and not call.event.get("apart"):
                 files[call.file].append(call)
-        self.histories = {file: History(self.record, calls, self.versions) for file, calls in files.items()}
+        self.histories = {file: (keeping.PinnedHistory if file == keeping.FILE else History)(self.record, calls, self.versions)
+                          for file, calls in files.items()}
         if verdicts:
             self.judge_all()
 
@@ -39,6 +43,13 @@ class Judge:
             self.judge_time(call)
         self.judge_processes()
         self.judge_folders()
+        for event in self.record.events["resumed"]:
+            self.judge_resume_past_damage(event)
+
+    def missed(self):
+        """The drills that have not reached all their goals, each with those that it lacks."""
+        reached = [row for row, keys in self.tried.items() if keys] + list(+count_ways(self.record))
+        return {name: lacking for event in self.record.events["goals"] for name, lacking in goals.missed(event["drills"], reached).items()}
 
     def hold(self, rows, what, holds=True, why=""):
         """Counts a call or an event as exercising the promises, and as breaking them unless it `holds`."""
@@ -58,7 +69,7 @@ class Judge:
 
     def save_read_by(self, call):
         history = self.histories.get(call.file)
-        return history and call.verb in ("read", "export", "mounted", "cat") and history.oldest_readable(call)
+        return history and call.verb in ("read", "export", "archive", "mounted", "cat") and history.oldest_readable(call)
 
     def survived(self, call):
         """The promises that a read puts to the test, by what its checkpoint has been through."""
@@ -78,7 +89,7 @@ class Judge:
                 rows.add(75)
         if save.mode in ("snapshot", "lend"):
             rows.add(67)
-        if call.file == "named":
+        if call.file in ("named", "grid"):
             rows |= {65} | ({64, 66} if call.is_load else set())
         if save.mode == "own":
             rows.add(88)
@@ -95,19 +106,24 @@ class Judge:
         committed = {call.tag for call in history.changes}
         for call in history.changes:
             if call.status == OK:
-                self.hold([74] if call.verb in REMOVALS else [12], call, call not in misfits, f"succeeded in {described(misfits.get(call))}")
+                rows = {74} if call.verb in REMOVALS else {12} if call.verb in SAVES else set()
+                self.hold(rows | rows_of_keeping(call), call, call not in misfits, f"succeeded in {described(misfits.get(call))}")
         for call in history.calls:
             if call.verb == "cat" and call.status is not None:
                 rows = {48, 47} if call.file == "path" else {34}
                 self.hold(rows | self.survived(call), call, history.plain_read_fits(call), f"saw {seen(call)}, after {history.last_confirmed(call)}")
             if call.verb == "close" and call.status == OK:
                 self.judge_close(history, call)
+            if call.verb == "peek" and call.status == OK and call.write.statuses == {OK}:
+                self.hold([140], call, history.version(None, call.write).matches(call), f"got {seen(call)} after {call.write}")
+            if call.verb == "archive" and call.status == OK:
+                self.judge_archive(call)
             if call.verb in LOOKS + ("cat",) and call.status == OK and call.verb != "ls":
                 phantoms = [str(saves[tag]) for tag in tags_in(call) if tag in saves and tag not in committed]
-                rows = [6] + {"path": [48], "stored": [56]}.get(call.file, [])
+                rows = [6] + {"path": [48], "stored": [56], "fields": [56]}.get(call.file, [])
                 self.hold(rows, call, not phantoms, f"has bytes of {phantoms}")
         for call in looks:
-            for row in self.rows_of_look(history, call, misfits.get(call)):
+            for row in self.rows_of_look(history, call, misfits.get(call)) | rows_of_keeping(call) | ({243} if call.is_resume else set()):
                 why = f"got {seen(call)} in {described(misfits.get(call))}" if call in misfits else ""
                 self.hold([row], call, call not in misfits, why)
 
@@ -115,10 +131,10 @@ class Judge:
         """The promises that a look exercises, or if it fits none of `states`, those that it breaks."""
         if call.file == "path" and call.with_rival and call.status == OK:
             return {48}
-        own = {"ls": {71}, "export": {72}, "copy": {37}, "mounted": {76}}.get(call.verb, {50} if call.file == "path" else {58} if call.mpi else set())
+        own = {"ls": {71}, "export": {72}, "copy": {37}, "archive": {291}, "mounted": {76}}.get(call.verb, {50} if call.file == "path" else {58} if call.mpi else set())
         last_change = max((one for one in history.changes if one.start < call.last), key=lambda one: one.start, default=None)
         own |= self.survived(call) | ({74} if last_change and last_change.verb in REMOVALS else set())
-        if call.verb == "ls":
+        if call.verb in ("ls", "numbers"):
             return own
         # The wrong error for a checkpoint that has gone by right is no loss.
         if call.status != OK and states is not None and (any(call.number < state.floor for state in states) if call.number else call.with_change):
@@ -132,6 +148,11 @@ class Judge:
             return own | {9}
         return own | {8} | ({10} if len(tags_in(call)) > 1 else set())
 
+    def judge_archive(self, call):
+        answer, arrays = call.answers[0], int(call.file in ("named", "grid"))
+        pins = [keeping.BY_HAND] if answer["has_ended_well"] else keeping.PINS_OF_A_COPY
+        self.hold([291], call, any(answer["archived"] == [{"pin": pin, "arrays": arrays}] for pin in pins), f"left {answer['archived']}")
+
     def judge_close(self, history, close):
         write, path = close.write, close.file == "path"
         rivals = [str(one) for one in history.changes if one.status == OK and write.last < one.start and one.last < close.start]
@@ -143,11 +164,15 @@ class Judge:
     def judge_outcome(self, call, lost_jobs):
         if not call.job or not call.answers or call.verb == "leave":
             return
-        outcomes = {(answer["status"], answer["number"] if answer["status"] == OK else 0) for answer in call.answers.values()}
+        outcomes = {(answer["status"], answer["number"] if answer["status"] == OK else 0, *answer.get("numbers", [])) for answer in call.answers.values()}
         # MPI lets a rank's own write fail alone, and asks only the close to agree.
         rows = [4] if not call.mpi else [49 if call.file == "path" else 57] if call.verb == "close" else []
         if touches(self.record.own_outages(call) + self.record.no_catalog, call.start, call.last) and rows == [4]:
             rows.append(7)
+        if call.is_resume or call.verb in ("numbers", "pin", "unpin", "back"):
+            rows.append(245)
+        if call.is_resume and call.status == NOT_COMMITTED:
+            self.hold([243], call, not call.error, f"gave {seen(call)}, and not 0")
         self.hold(rows, call, len(outcomes) == 1, f"ended as {sorted((rank, STATUSES[one['status']], one['number'], one['error'][:120]) for rank, one in call.answers.items())}")
         is_untouched = not any(answer["touched"] for answer in call.answers.values())
         if call.is_load and call.status == INVALID:
@@ -211,14 +236,14 @@ class Judge:
             return
         if status == PEER_LOST and any(one.status == PEER_LOST for one in record.calls if one.job == call.job and one.id < call.id):
             return
-        if status != PEER_LOST and (self.too_few_for(call) or call.verb == "close" and touches(record.too_few, start, call.last)):
+        if status != PEER_LOST and (self.too_few_for(call) or call.write and touches(record.too_few, start, call.last)):
             return
         if (call.verb == "join" or not call.job or call.mpi) and touches(record.store_away, start, call.last):
             return
         if status in (UNAVAILABLE, NO_SPACE) and touches(record.flaky, start, call.last):
             return
         # On an ordinary path the writes are MPI's own, and it need not tell lack of room from other errors.
-        if call.verb in SAVES + ("write",) and (status == NO_SPACE or call.file == "path") and touches(record.full, start, call.last):
+        if call.verb in SAVES + ("write", "peek", "pin", "unpin") and (status == NO_SPACE or call.file == "path") and touches(record.full, start, call.last):
             return self.hold([33], call)
         if call.verb in ("write", "close") and self.histories[call.file].has_rival(call):
             return
@@ -245,7 +270,7 @@ class Judge:
         waited = [answer["returned"] for rank, answer in call.answers.items() if rank not in victims]
         waited += [time for rank, time in call.deaths.items() if rank not in victims] + [call.last] * bool(set(call.stuck) - victims)
         # A save that was under way when the quorum went may have committed.
-        excused = record.store_away + record.flaky + record.lags + [span for span in record.no_quorum if call.verb in SAVES + REMOVALS and call.start < span[0] + GRACE]
+        excused = record.store_away + record.flaky + record.lags + [span for span in record.no_quorum if call.verb in keeping.PinnedHistory.changing_verbs and call.start < span[0] + GRACE]
         if fatal and waited and not call.mpi and call.verb != "leave":
             start, end = max(call.start, min(fault.start for fault in fatal)), max(waited)
             others = [(fault.start, fault.end + GRACE) for fault in record.by_job[call.job] if fault not in fatal]
@@ -263,7 +288,9 @@ class Judge:
         own_time = 2 * self.world.get("save_seconds", 0)
         seconds = call.last - call.start - covered(excused + record.too_few, call.start, call.last) - own_time
         self.hold({22} | self.troubles(call) & {83, 84}, call, seconds <= limit, f"went on for {seconds:.0f} s with no reason to wait, to {seen(call)}")
-        if self.troubles(call) == {23} and not fatal:
+        # A close that finds its writes lost with too many servers has trouble of its own, and takes 24 s to refuse.
+        has_lost_writes = call.write and call.status == UNAVAILABLE and touches(record.too_few, call.write.start, call.start)
+        if self.troubles(call) == {23} and not fatal and not has_lost_writes:
             self.hold([23], call, seconds <= HELD_UP, f"took {seconds:.0f} s")
 
     # Processes, and the drills on copies of a folder.
@@ -302,6 +329,25 @@ class Judge:
             self.hold([36], event, event["survived"] and event["status"] == CONFLICT,
                       f"with keep {event['keep']}, a file that was {event['how']} survived: {event['survived']}; the save: {STATUSES[event['status']]}")
 
+    def judge_resume_past_damage(self, event):
+        """The calls are those of the drill, in which checkpoint 3 has rotted."""
+        first, _, whole, _, resume, numbers, save, read = [call for call in self.record.calls if call.file == event["file"]]
+        image = Version(None, whole)
+        self.hold([243], first, first.status == NOT_COMMITTED, f"gave {seen(first)} before any save")
+        self.hold([243], resume, resume.status == OK and resume.got == 2 and image.matches(resume), f"got {seen(resume)}, and 2 is the newest whole one")
+        self.hold([243], numbers, all(answer["numbers"] == [1, 2, 3] for answer in numbers.answers.values()), "does not list all three")
+        is_right = read.status == OK and read.got == 3 and Version(image, save).matches(read)
+        self.hold([244], read, save.status == OK and is_right, f"got {seen(read)}, after {save} gave {seen(save)}")
+        self.hold([244], event, len(event["set_aside"]) == 1, f"found {event['set_aside']} set aside")
+
+
+def rows_of_keeping(call):
+    if call.file != keeping.FILE:
+        return set()
+    if call.event.get("is_copy"):
+        return {291}
+    return {242} if call.verb == "drop" else {241} if call.verb in ("pin", "unpin", "back") else set() if call.verb in SAVES else {241, 242}
+
 
 def tags_in(call):
     return {tag for answer in call.answers.values() for tag, _ in answer.get("tags", [])}
@@ -313,14 +359,17 @@ def seen(call):
     if call.status != OK or len(call.statuses) > 1:
         return f"{'/'.join(STATUSES[status] for status in sorted(call.statuses))} ({call.error})"
     if call.verb == "ls":
-        return f"the list {call.answers[0]['listed']}"
+        return f"the list {call.answers[0]['listed']}" + "".join(f", {number} pinned {why}" for number, why in call.answers[0].get("pins", []))
+    if call.verb == "numbers":
+        return f"the list {next(iter(call.answers.values()))['numbers']}"
     tags = ["junk" if tag == JUNK else tag for tag in sorted(tags_in(call))]
     return "OK" + (f", number {call.got}, with tags {tags[-8:]}" if tags else "")
 
 
 def described(states):
     """Checkpoints as number:tag."""
-    lists = sorted({" ".join(f"{one.number}:{one.version.save.tag}" for one in state.checkpoints if one.number >= state.floor) for state in states or []})
+    lists = sorted({" ".join(f"{one.number}:{one.version.save.tag}" + f":{one.pin}" * bool(one.pin) for one in state.checkpoints if one.number >= state.floor or one.pin)
+                    for state in states or []})
     return " or ".join(f"[{text}]" for text in lists[:6])
 
 
@@ -346,16 +395,18 @@ def judge_file(path):
     calls = Counter(("MPI " if call.mpi else "") + call.verb for call in record.calls)
     faults = Counter(f"{fault.role} {fault.kind}" for fault in record.faults)
     broken = {row: [f"{path.parent.name}: {text}" for _, text in sorted(texts.items(), key=lambda item: f"{item[0]:>9}")] for row, texts in judge.broken.items()}
-    return calls, faults, Counter({row: len(keys) for row, keys in judge.tried.items()}), broken, count_ways(record)
+    missed = [f"{path.parent.name}: the drill {name} has not reached {lacking}" for name, lacking in judge.missed().items()]
+    return calls, faults, Counter({row: len(keys) for row, keys in judge.tried.items()}), broken, count_ways(record), missed
 
 
 def report(paths, show):
-    """Prints the totals of these records, and returns whether every promise was kept."""
+    """Prints the totals of these records, and returns whether every promise was kept, and every goal reached."""
     calls, faults, tried, broken = Counter(), Counter(), Counter(), defaultdict(list)
-    ways = Counter()
+    ways, missed = Counter(), []
     with ProcessPoolExecutor(6) as pool:
-        for more_calls, more_faults, more_tried, more_broken, more_ways in pool.map(judge_file, paths):
+        for more_calls, more_faults, more_tried, more_broken, more_ways, more_missed in pool.map(judge_file, paths):
             ways += more_ways
+            missed += more_missed
             calls, faults, tried = calls + more_calls, faults + more_faults, tried + more_tried
             for row, texts in more_broken.items():
                 broken[row] += texts
@@ -370,5 +421,7 @@ def report(paths, show):
         for text in broken[row][:show]:
             print(f"\npromise {row}: {text}")
     failed = [row for row in rows if broken[row]]
-    print(f"\n{len(paths)} records. Not exercised: {[row for row in ROWS if not tried[row]] or 'none'}. Broken: {failed or 'none'}.")
-    return not failed
+    for text in missed:
+        print(f"\n{text}")
+    print(f"\n{len(paths)} records. Goals missed: {len(missed) or 'none'}. Not exercised: {[row for row in ROWS if not tried[row]] or 'none'}. Broken: {failed or 'none'}.")
+    return not failed and not missed
