@@ -104,6 +104,63 @@ The second judge counted a checkpoint too many where an error or a kill had left
 Two earlier runs were stopped for the load: one was clean as far as it got, and one was not judged.
 Every cluster was encrypted, since the check looked for a line that `sheaf init` no longer writes. That is mended.
 
+## On 5317677e, with drills
+
+A language model that had written none of Sheaf compared the promises with the check. The check judged 56 rows, and reached those only if its random load happened to.
+In CI's minute it missed rows 14, 29, 36, 40 and 42, and took none of the newer ways that bytes move. It still passed.
+
+| new work | rows | how it is reached now |
+| --- | --- | --- |
+| the read-back beside the transfer | 2, 19 | a shim holds the servers' writes until one has read an open object, and that server is then killed. In the next save a disk stores wrong bits. Both saves are read with other servers down |
+| restarts on another grid | 8 | 30 nodes save, and 30 others or one restart. The kernel's counts must show relays |
+| strands; held writes | 55 to 58, 140 | the kernel's counts must show that each rank stored its own bytes, and that a collective write stored none. Other ranks read held writes before the close |
+| maps, and boxes with halos | 5, 11, 64 to 66 | one array of three axes is saved and loaded in both ways, with ghosts, padding and holes |
+| pins, `SHEAF_KEEP_EVERY` and `rm --checkpoint` | 241, 242, 245 | the judge's model of a file has pins |
+| `resume` | 243 to 245 | the newest checkpoint is rotted beyond parity, and the next job resumes and saves in part |
+| `sheaf copy` | 291 | into the store and out of it. With `--wide` it is also killed and paused |
+
+Requiring these of the random load was rejected, since CI would then fail by chance. So each is a *drill*, which is played again until the judge finds its goals.
+All drills on an etcd cluster took 250 s and more at a load of 170, so the clusters share them out. The new clients join the random load only with `--wide`, which CI does not use.
+
+**The review found five faults in the check itself.**
+
+- **A seed did not fix the scenarios.** Threads that aim at jobs drew from the source that dealt the deck, as often as timing had it. Two runs of seed 1 gave all four clusters different decks.
+  So CI could draw a full folder, and meet its open bug. With seed 1, that scenario now cannot begin in `segments` before 88 s, and is not among the first nine in `flat`.
+- A copy of a paused role began after 0.1 s, and a power cut or a restart of etcd after 0.2 s. They now also wait until the signal has taken effect. No failure was traced to those.
+- A heal's time was rounded and the next status's was not. A fault could then seem to last some seconds longer, and excuse a refusal. The new self-test found that.
+- The counts of traffic forgot links that had closed, and so missed strands to servers.
+- Three judgements were too strict. They are in the table below.
+
+Other work shared the 32 cores. The first row is the check as it was, and the check changed a little between the others.
+
+| | seed | calls | faults | highest load | seconds | violations |
+| --- | ---: | ---: | ---: | ---: | ---: | --- |
+| CI's command, before | 1 | 5,202 | 258 | 130 | 168 | none |
+| CI's command | 1 | 6,717 | 313 | 191 | 272 | none |
+| | 1 | 5,792 | 230 | 233 | 320 | none |
+| | 1 | 6,726 | 269 | 161 | 231 | none |
+| | 1 | 6,001 | 257 | 253 | 307 | none |
+| | 1 | 5,369 | 228 | 301 | 302 | none |
+| | 1 | 4,649 | 203 | 408 | 385 | none |
+| `--wide`, 120 s | 9101 | 11,234 | 467 | 170 | 441 | one of row 23, the judge's |
+| `--wide`, 300 s, both folders and `embedded-in-job` | 9103 | 16,460 | 634 | 233 | 483 | two of row 291, the judge's |
+| `--wide`, 330 s, `flat` and the other three clusters | 9104 | 15,292 | 626 | 301 | 620 | six calls in a full folder, Sheaf's; one of row 2, the judge's |
+| `--heavy`, 60 s, `segments` and `embedded-in-job` | 9106 | 1,096 | 76 | 301 | 246 | none |
+
+No confirmed checkpoint was lost, no byte was wrong, and no outcome was split. Each run on all six backends with drills exercised all of the check's 64 rows.
+
+| violation | cause |
+| --- | --- |
+| Five reads and a join got `SHEAF_NO_SPACE` within 15 s of a flat folder's filling. One read also counted under row 1 | the open bug `folder/reads_fail_once_the_reserve_is_spent` |
+| A close took 24 s, while only other jobs had faults | five disks had failed under its open file, and 24 s is the documented time of that refusal. Such a close is now held to row 22 only |
+| A killed copy was pinned as `keep_every` | it commits with that pin, and then makes it one by hand. Row 291 asks only for a pin |
+| A copy beside `sheaf rm` was taken for refused | the check did not know that message of `SHEAF_EXPIRED` |
+
+**The load broke no time limit.** In the runs of CI's command, the slowest outcome after a death took 23 s of 30, the slowest refusal 26 s of 60, and the slowest call 32 s of 60.
+A call beside other jobs' faults took 7 s of 20. The first three hardly changed with the load, since Sheaf's own timeouts make them. The random load remains a search, and can still meet a rare bug.
+
+The check still does not reach compression, several arrays or fill values, `sheaf diff`, commands under a launcher, provisional closes or HDF5. It cannot see whether a restart went in sheets.
+
 ## What the testers found in the fixes
 
 Testers who attacked each batch of fixes on the real system found more bugs than the check did, and many that the fixes had made.
