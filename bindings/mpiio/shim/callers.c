@@ -71,7 +71,8 @@ static uintptr_t find_in_symbols(const char *image, size_t size, ElfW(Word) kind
 }
 
 static void *find_in_file(const char *path, const struct link_map *loaded, ElfW(Word) kind, const char *name) {
-    FILE *file = fopen(path, "re");
+    /* Within a creation by netCDF, this library's fopen would ask the store about the path. */
+    FILE *file = NEXT(fopen)(path, "re");
     if (!file) return NULL;
     struct stat found;
     char *image = MAP_FAILED;
