@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-"""Rows 83 and 140: a rank that holds a collective write stores a part of it, to make room for another file's, and has no memory for the rest.
-Then the servers are restarted one at a time. No byte and no disk is lost, so a read must find the write, and the close must commit it."""
+"""Rows 83 and 140: a rank that holds a collective write stores a part of it, to make room for another file's, and has no memory
+for the rest. Then the servers are restarted one at a time. No byte and no disk is lost, so a read must find the write, and the close
+must commit it."""
 from steps import HERE, SCRATCH, Cluster, Steps, exported, kill_and_wait, shim, verdict
 
 # A window takes 2,049 of a rank's rows, and the rest need one of 64 KiB.

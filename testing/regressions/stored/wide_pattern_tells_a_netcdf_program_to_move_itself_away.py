@@ -5,7 +5,8 @@ import glob
 
 from steps import HERE, Folder, Launch, compiled, require, verdict
 
-program = compiled(HERE / "netcdf_abort.c", *[f"-I{it}" for it in glob.glob("/usr/lib/*/netcdf/mpi/include")], "-lnetcdf_mpi", cc="mpicc.openmpi")
+includes = [f"-I{it}" for it in glob.glob("/usr/lib/*/netcdf/mpi/include")]
+program = compiled(HERE / "netcdf_abort.c", *includes, "-lnetcdf_mpi", cc="mpicc.openmpi")
 folder = Folder()
 with Launch(folder, [program, "restart.nc", "close", 1], 2, cwd=folder.dir, SHEAF_FILES="*") as job:
     require(job.ends() and job.process.returncode == 0, f"the save has failed: {job.err()[-300:]}")
