@@ -54,3 +54,54 @@ needs `OMPI_ALLOW_RUN_AS_ROOT` and its confirmation, as it says itself.
 
 In a fresh clone, `cargo run --release -- demo` built in 4 min 12 s and ran in 7 s. Every byte came back.
 That was one run, at low priority on a busy machine that had the tools already, without debug information. `make test` was not run in that clone.
+
+## Version 0.3.0
+
+A fresh clone of 0.3.0 was tried as root, on a machine that had the tools already. Others kept it at a load of 100 to 290, and builds had six jobs at low priority.
+So the times are far longer than a user's. Each is one run. `make test`, Spack and `sbatch` were not run.
+
+| step | result |
+| --- | --- |
+| the demo | It built in 9.5 minutes, with 33 of processor time, and ran in 5 s. Every byte came back |
+| the README's example, the tutorial, and the first commands of the guides to C, Fortran and MPI-IO | They ran as written, but for their scratch folders |
+| `make install` | Outside the checkout, the heat example was built with CMake, saved on 4 ranks and restarted on 3. `sheaf bench` saved 200 MB on 16 ranks, and checked it on 6 |
+| `make wheel` | It took 18 minutes, with 57 of processor time, and has 36 MB. With no Rust on the path, the Python example ran on 4, 3 and 5 ranks in turn, and the same benchmark and the demo passed |
+| `pip install git+file://…` | It took 17 minutes, with 56 of processor time, and passed the same |
+
+| what a newcomer trips on | now |
+| --- | --- |
+| pip says only `Preparing metadata` for the whole build | The guide says so |
+| The first example of MPI-IO warns that a close has left bytes of the previous save | The guide says why |
+| The tutorial's truncated file gives `failed to fill whole buffer` | Left as it is. The message does name the file, and the checkpoint that is whole |
+
+The files that users write were saved again in other ways, such as with a byte order mark, other line ends, or numbers as texts. None was misread.
+
+| file | variants | read as meant | refused, with a cause |
+| --- | ---: | ---: | ---: |
+| `cluster.toml` | 28 | 18 | 10 |
+| `FILE.sheaf.json`, for an import | 37 | 20 | 17 |
+| `workload.json` | 40 | 28 | 12 |
+
+### Programs of 5ba9d2ef
+
+Its three C examples were linked against its installed library, and ran on this one unchanged. Two of them went on from checkpoints of the old library. So did its Fortran example, once it was compiled again.
+Before that it ended with `undefined symbol: sheaf_memory_mark`, which the changelog now quotes. Of its two Rust examples, one needs a `?` after `begin_save`, and the other gets a warning.
+The command has lost no option, and `ls --json` and `verify --json` no key.
+
+We also ran 84 of that commit's own tests on this version: 42 of C, Fortran and Python, and 42 of MPI-IO. Eight failed, and none for a change that the changelog lacks.
+
+| tests | why |
+| ---: | --- |
+| 3 | The Fortran test adds one static variable under two names, and expects refusals that the copies of `add_fields` have made needless |
+| 1 | Python now takes a view with gaps, where the test expects a refusal |
+| 1 | The last whole version is kept beside a provisional close |
+| 1 | A file in `SHEAF_FILES` has a signpost |
+| 2 | They run the Rust examples, which had not been built for them |
+
+In the other direction, 5ba9d2ef exported this version's compressed checkpoints and its files from MPI-IO rightly. It refused fills, repeats and new types, but called them damaged.
+It exported a provisional file without a word. The changelog lacked the fills, the wording and the provisional file, and now has them.
+
+### Code for old programs
+
+Three things are kept only for earlier builds: `least_version`, which stores a value in the oldest format that holds it; the sweeping of `.sheaf/files` and `.sheaf/drafts`; and the ignored `encrypt` in a cluster file.
+All stay. The first two change what the simulator's seeds do, which is a poor trade for some 150 lines just before a release. Without the third, old cluster files would be refused.
