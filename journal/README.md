@@ -173,6 +173,7 @@ Older entries use words that the code has since dropped:
 | [review-of-commands-and-mixes](review-of-commands-and-mixes.md) | What a tester found in netCDF, copies and holds, in provisional closes and their proofs, and in sealed bulk |
 | [review-of-the-data-path](review-of-the-data-path.md) | What a tester found in layouts, the one restart, and the read-back beside the transfer |
 | [review-of-held-writes](review-of-held-writes.md) | What a tester found in held collective writes, the shared flat close, and the checks of MPI and of GPU memory |
+| [other-projects-tests](other-projects-tests.md) | The suites of HDF5, PnetCDF, netCDF, ROMIO and MPICH after held writes, and random calls on several files at once |
 | [review-of-sheets-and-snapshots](review-of-sheets-and-snapshots.md) | What a tester tried against sheets, snapshots without halos, lent cores and Python's plain blocks |
 | [changed-tests](changed-tests.md) | Which of the tests that were replaced for 0.3 became weaker |
 | [one-shim](one-shim.md) | One shim that knows operations, and a script whose fault never fired has missed |

@@ -138,9 +138,9 @@ Rebuilds that are given up now begin a spell, if nothing has got done for 24 s a
 
 ### A reading of these fixes
 
-A reader who wrote none of them read the four fixes above, that of [a restart's costs](long-queues.md), and the two last of [held writes](held-writes.md). It ran nothing, and found no loss, wrong answer or hang. It left these doubts, none of which has been reproduced or mended:
+A reader who wrote none of them read the four fixes above, that of [a restart's costs](long-queues.md), and the two last of [held writes](held-writes.md). It ran nothing, and found no loss, wrong answer or hang. It left these doubts:
 
 - A catch-up can report success although its own staged image was deleted too. With `SHEAF_KEEP=1` the previous checkpoint then expires while `DIR/FILE` still shows it. The new one is whole. That takes two deletions in `.work` under a running job.
-- If a holder's flush stores one window and then gets no memory, its object stays open on the servers, and two quick restarts can still make it unreadable.
+- If a holder's flush stores one window and then gets no memory, its object stays open on the servers, and two quick restarts can still make it unreadable. This one has since been [shown and mended](other-projects-tests.md#what-was-mended).
 - A later write's answer can hide an earlier one's, so a write may be given up sooner than its new rule says. It is never sooner than before.
 - A spell that given-up rebuilds have begun, and then a cut of 19 s, might together refuse a call. Whether a fault that must be survived can begin such a spell was not established. A hung disk during rebuilds would be the test.
