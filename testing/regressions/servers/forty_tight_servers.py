@@ -1,5 +1,5 @@
-"""Forty servers, each on a disk of its own with room for `keep` + 1 checkpoints, one server's share, its copy of the catalog and the reserve.
-With CONTROL=1 the disks have a fifth more."""
+"""Forty servers, each on a disk of its own with room for `keep` + 1 checkpoints, one server's share, its copy of the catalog and
+the reserve. With CONTROL=1 the disks have a fifth more."""
 import os
 import shutil
 import sys
