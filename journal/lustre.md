@@ -111,6 +111,72 @@ Its folder runs `make_names_durable` and `ReadBack` themselves. In the scenario 
 fails, and writes are lost in silence. Two more of the first seeds failed because the new faults went on into the last checks, where all others have healed. With that and the length mended,
 2,000 seeds held. `TrustsDirSync`, `OneMetadataServer` and `GuessedType` put the bugs back. It does not undo renames under a running job.
 
+## Again for 0.3
+
+The stored format and the way that a folder is written had changed, so a tester who wrote none of it repeated the faults on the release build of 5317677e.
+Nothing that had succeeded was lost, and nothing that had failed became visible. [One needless failure](#the-jobs-record-is-not-synced) was found.
+
+Lustre 2.17.0 and ZFS 2.3.4 ran on Debian's Linux 6.1, in three machines that QEMU emulated. One had two metadata targets and two storage targets, and two were clients.
+ZFS committed by its clock every 120 s, and `hybrid_io` was 0, so writes went through the clients' caches. A power cut killed all three emulators at once. The targets then recovered by themselves.
+
+The library saved from four ranks on both clients, and MPICH 4.0 from two, with eight collective writes and an independent one. A file had 6 MiB. With 48 MiB, which the library saved
+in its evictions at a chosen call, two cuts and two crashes, both clients wrote. Each store had three checkpoints before the fault, of which the first was pinned. After it, three ranks restarted and compared every byte.
+The pinned checkpoint was read, a flat file or a path was also read without Sheaf, two more saves were made, and `sheaf verify` ran. Faults at a chosen call used `trap.c` of the regression scripts.
+
+### Power cuts
+
+Each was made once. A cut after a success came as soon as the first rank had reported it.
+
+| the cut came | directories | result |
+| --- | --- | --- |
+| **control:** after a write and a new file that nobody synced, and a rename whose directory was synced | plain | all three were lost |
+| **control:** after a save in `segments`, with `fsync` made to do nothing | one server | lost: the restart got the checkpoint before |
+| after a save in `segments` | one server; striped | held |
+| after a save in `flat` | one server, in both sizes; striped; in turn | held |
+| after a stored file's close, in `segments` and in `flat` | in turn; striped | held |
+| after a close under `SHEAF_PATHS` | one server; striped | held |
+| after `sheaf_pin`, going back in `flat`, and an export | striped | held. Of the export, only its file was checked |
+| before the sync of a segment | in turn | the checkpoint before, whole |
+| between the commit's rename and its sync, in each format | striped | the checkpoint before, whole |
+| at a random time, while five jobs saved without a pause, one in each way | striped; in turn | nine restarts got their last success, and one the save that was under way |
+
+### Evictions
+
+| fault | result |
+| --- | --- |
+| all targets evict rank 0's client at a write or a sync of data, at the sync of the description, or after a rename: 4 times in `segments`, 5 in `flat`, 5 in stored files | all 14 succeeded, and were whole |
+| the same under `SHEAF_PATHS`, after a write or the rename: 3 times | one close succeeded and was whole. Two failed, and left the previous file |
+| the server loses power before a sync of data, and evicts both clients as it returns: each format | saved whole |
+| the same after the commit's rename, which is then gone: each format, a stored flat file, and a path | `SHEAF_UNAVAILABLE` or `MPI_ERR_IO`, and the restart gets the version before |
+| 16 evictions of either client in 200 s, while five jobs save and keep every checkpoint | the stores held exactly the saves that had succeeded: 33 of 33 in `segments`, 19 of 19 in `flat`, and through MPI-IO 12 of 12 and 8 of 9. Under `SHEAF_PATHS` only 3 of 27 succeeded |
+
+### The job's record is not synced
+
+Under `SHEAF_PATHS`, a job's record of an open file is written and renamed with no sync, since it means nothing once the job is dead. But an eviction drops cached writes under a living job.
+A record of 85 bytes then had none. That close failed, and so did each later open by that job, with "the job's record of the file is damaged". The previous file stayed whole, and the next job saved.
+
+It is [open](../docs/bugs.md#through-mpi-io), as `paths/eviction_fails_every_later_open_of_a_path`. A sync and a read-back of the record before its rename should mend it, at the cost of a sync for each change of the record. That was not tried.
+
+### Metadata requests
+
+These are all the requests in the clients' `mdc.*.stats`, and of those the syncs, from the start of a save of 1 MiB until 3 s after it. Each was counted once.
+They include up to seven pings and the writing of the folder's history, so the earlier counts may not have covered just the same.
+
+| | before | two nodes on one client | on two clients |
+| --- | ---: | ---: | ---: |
+| `segments`, a job's first save | 319, 11 | 363, 13 | 369, 14 |
+| its fourth | 141, 9 | 157, 10 | 161, 10 |
+| `flat`, first | 374, 12 | 441, 15 | 428, 14 |
+| its fourth | 201, 10 | 247, 11 | 281, 14 |
+
+### What went wrong, and what this cannot show
+
+- Jobs sometimes hung in MPICH's own `MPI_Finalize`, after their last close. Over UCX's TCP on those busy clients, a program without Sheaf did so in 13 of 51 runs. The test's ranks now end 20 s into that call.
+- Mounting the first of two metadata targets with `abort_recov` waited for the second, whose mount waited for the first. So the clients were kept away until `lctl abort_recovery` had run.
+  The first way of doing so also parted them from each other, which ended two MPI jobs with the previous version whole. Those two cases were repeated with only the server out of reach.
+- On ZFS any sync commits its whole target, so one sync can hide the lack of another. The emulated disks lost nothing that they had been sent.
+- Neither ldiskfs, Open MPI, direct writes, quotas nor layouts were tried this time. No log showed a read-back that caught a silent loss, so only the regression scripts' mocks show that it works in this build.
+
 ## etcd 3.7
 
 It lacks `--experimental-peer-skip-client-san-verification`, and 3.6 has both names. By their sources, 3.4.23, 3.5.0, 3.6.0 and 3.7.5 have every other flag that Sheaf passes.
