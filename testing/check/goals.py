@@ -42,7 +42,8 @@ def drills_of(world: dict[str, Any], has_mpi: bool, has_power_switch: bool, is_h
         drills["read_back"] = [2, 17, 19, 75, "saves read back beside the transfer", "saves that met a spoiling disk"]
         drills |= {"stale_aggregator": [14, 16, "saves that outlived an aggregator"]} if not is_in_job else {}
         drills |= {"save_without_a_server": [3], "replace_a_disk": [30], "retire_a_server": [31], "lose_the_catalog": [29]}
-        drills |= {"refuse_a_save": [21]} | ({"cut_the_power": [1]} if has_power_switch else {})
+        drills["refuse_a_save"] = [21, "saves refused for lack of servers"]
+        drills |= {"cut_the_power": [1]} if has_power_switch else {}
         return {name: wanted for name, wanted in drills.items() if is_thorough or is_heavy or is_share_of(backend, name)}
     drills |= {"ordinary_path": [47, 48, 49, 50, 53]} if has_mpi else {}
     drills |= {"flat_file": [34, 36]} if backend == "flat" else {}

@@ -2,8 +2,8 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from content import NO_SPACE, OK
-from record import Call, Record
+from content import NO_SPACE, OK, UNAVAILABLE
+from record import Call, Record, touches
 
 MiB = 1 << 20
 # The root has three links for each of its 32 children in the tree of leaders.
@@ -98,6 +98,8 @@ def count_ways(record):
     saves = {}
     for call in record.calls:
         counts["saves refused for lack of room"] += call.verb == "save" and call.status == NO_SPACE
+        if call.verb == "save" and call.status == UNAVAILABLE and touches(record.too_few, call.start, call.last):
+            counts["saves refused for lack of servers"] += 1
         if call.status == OK:
             if call.verb == "save":
                 saves[call.file, call.number] = call
