@@ -142,9 +142,13 @@ Other work shared the 32 cores. The first row is the check as it was, and the ch
 | | 1 | 6,001 | 257 | 253 | 307 | none |
 | | 1 | 5,369 | 228 | 301 | 302 | none |
 | | 1 | 4,649 | 203 | 408 | 385 | none |
+| | 1 | 6,520 | 274 | 212 | 239 | none |
+| | 1 | 6,334 | 241 | 203 | 250 | none |
 | `--wide`, 120 s | 9101 | 11,234 | 467 | 170 | 441 | one of row 23, the judge's |
 | `--wide`, 300 s, both folders and `embedded-in-job` | 9103 | 16,460 | 634 | 233 | 483 | two of row 291, the judge's |
 | `--wide`, 330 s, `flat` and the other three clusters | 9104 | 15,292 | 626 | 301 | 620 | six calls in a full folder, Sheaf's; one of row 2, the judge's |
+| `--wide`, 300 s | 9107 | 18,161 | 888 | 408 | 551 | five late calls, all with etcd: rows 20, 22 and 23 |
+| the same for 200 s, on the two clusters with etcd, to learn their cause | 9107 | 2,443 | 219 | 205 | 298 | one of row 20, the judge's |
 | `--heavy`, 60 s, `segments` and `embedded-in-job` | 9106 | 1,096 | 76 | 301 | 246 | none |
 
 No confirmed checkpoint was lost, no byte was wrong, and no outcome was split. Each run on all six backends with drills exercised all of the check's 64 rows.
@@ -155,9 +159,15 @@ No confirmed checkpoint was lost, no byte was wrong, and no outcome was split. E
 | A close took 24 s, while only other jobs had faults | five disks had failed under its open file, and 24 s is the documented time of that refusal. Such a close is now held to row 22 only |
 | A killed copy was pinned as `keep_every` | it commits with that pin, and then makes it one by hand. Row 291 asks only for a pin |
 | A copy beside `sheaf rm` was taken for refused | the check did not know that message of `SHEAF_EXPIRED` |
+| Three calls took 22 to 47 s of 20, and one outcome after a death 33 s of 30 | probably the load, of 266 to 283. Jobs logged that etcd did not answer within 5 s, and etcd logged slow requests and much about its leader. Other small calls took a median of 3 to 17 s then, and under 0.5 s over the run. The other four backends broke nothing. None recurred at a load of 205 |
+| A load of the newest took 64 s of 60, at a load of 319 | not proved. Other small calls took a median of 3.5 s then. The file kept one checkpoint and had two hurried writers, so the load may also have begun again after each expiry. It did not recur |
+| A read of 35 s counted as a late death | the judge's, and **not mended**. Its job had outlived a long cut, as its later saves show. The judge accepts only an earlier success as proof of that |
 
-**The load broke no time limit.** In the runs of CI's command, the slowest outcome after a death took 23 s of 30, the slowest refusal 26 s of 60, and the slowest call 32 s of 60.
-A call beside other jobs' faults took 7 s of 20. The first three hardly changed with the load, since Sheaf's own timeouts make them. The random load remains a search, and can still meet a rare bug.
+**In CI's command the load broke no time limit**, even at 408. The slowest outcome after a death took 24 s of 30, the slowest refusal 27 s of 60, and the slowest call 35 s of 60.
+Those hardly changed with the load, since Sheaf's own timeouts make them. A call beside other jobs' faults took 4 to 11 s of 20, and 15 s at a load of 408, so that limit is the first that load would break.
+The random load remains a search, and can still meet a rare bug.
+
+The self-test caught all 64 tampered rows, and all 37 falsified drills. It also showed that row 21 counted as reached without its drill, so that drill must now see a refusal.
 
 The check still does not reach compression, several arrays or fill values, `sheaf diff`, commands under a launcher, provisional closes or HDF5. It cannot see whether a restart went in sheets.
 
