@@ -144,6 +144,7 @@ Other work shared the 32 cores. The first row is the check as it was, and the ch
 | | 1 | 4,649 | 203 | 408 | 385 | none |
 | | 1 | 6,520 | 274 | 212 | 239 | none |
 | | 1 | 6,334 | 241 | 203 | 250 | none |
+| | 1 | 7,399 | 285 | 206 | 220 | none |
 | `--wide`, 120 s | 9101 | 11,234 | 467 | 170 | 441 | one of row 23, the judge's |
 | `--wide`, 300 s, both folders and `embedded-in-job` | 9103 | 16,460 | 634 | 233 | 483 | two of row 291, the judge's |
 | `--wide`, 330 s, `flat` and the other three clusters | 9104 | 15,292 | 626 | 301 | 620 | six calls in a full folder, Sheaf's; one of row 2, the judge's |
