@@ -927,3 +927,29 @@ The new forms have had [a second reader](#a-second-reading-of-the-last-three-sec
 | --- | --- | --- |
 | `chaos::every_promise_is_kept_in_a_folder_…` | The tests are the same, and still require a conflict between the two rival jobs. One run in CI had none, and no violation: it made 143 saves, where six runs here made 320 to 470, with 7 to 39 conflicts. Long pauses had probably kept the rivals apart. A campaign in a folder now goes on after its last fault until a save has lost to its rival, and reports a broken promise if none has in 180 s. With no faults and no checkpoints asked for, three of four campaigns had no conflict before, and all four have one now | the same faults and seed, and no shorter. The conflict may now come after the last fault, as it could before the audit |
 | `servers/healthy_saves_do_not_fit_in_the_guides_room` | Its body moved to `forty_tight_servers.py`, which a new script with four slower disks shares. That one shows the bug every time | as strict |
+
+## A second reading of the changes since 5317677e
+
+A language model that wrote none of them compared each with its earlier form, and with the promises. One excuse was wider than its promise, and has been narrowed.
+
+| test | verdict | why |
+| --- | --- | --- |
+| `chaos::every_promise_is_kept_in_a_folder_…` | as strict on every promise | No fault, check or assertion has gone, and a campaign only gets longer. A run can now pass whose only conflict came after its faults. No promise asks for one among them |
+| `healthy_saves_do_not_fit_in_the_guides_room` | as strict | Its room, saves and verdict are the same, and it has a tenth less room than the guide asks for. On three cores of a loaded machine it held in three runs of three. Its twin with slower disks showed the bug at the second save, in two runs of two |
+| `golden.rs` | stricter | The four old archives get every step that they had, and the two new ones get more. In both folders and the embedded cluster, the programs of 0.3.0's archive also pass with the clock 2 or 100 days ahead, or 300 behind |
+| the check: `may_meet_damage` | **was looser than row 243**, and is now as strict | It let a resume load any older checkpoint while one server had rotted and enough others were only away. That is no damage, and must give `SHEAF_UNAVAILABLE`. It now asks that more servers have lost bytes than parity covers. In a run with `--wide` and rot, the old form would have excused 18 resumes. The new one excuses none, and all were right |
+| the check: `call.write` with too few servers | as strict | For a close it is the same condition. It adds only reads through a handle that has written, which were not made before |
+| the check: `SHEAF_NO_SPACE` for such a read, a pin or an unpin on a full disk | new, and wider than the words of row 33 | That row says that reads work. But this one must first store the held writes, so the refusal is the write's. Only `--wide` can meet it |
+| the check: `has_lost_writes` | looser, within row 23 | That row is about another job's trouble, and this close has lost its own writes. Its refusal takes 24 s by the table of times, so the limit of 20 s was wrong. It must still end in `SHEAF_UNAVAILABLE`, and within the 180 s of any MPI call |
+| the check: the pin of a killed copy | new, and as strict as row 291 | The copy must be pinned either way, and by hand if the command has ended well |
+| the check: three more messages | as strict | Each phrase is in just one of Sheaf's messages, which has that status. The history must still explain the status |
+| the check: a save by a map inherits nothing | as strict | That is row 65 |
+| `paths/evicted.c`, and the size in the self-test's made-up saves | as strict | The old script gets the same fault, and the self-test makes the same judgement |
+| the check: the rounded time, the waits for signals, and the goals | stricter | A fault excuses less, and a row that is not reached now fails the run |
+| the check: the seed's scenarios | as strict, and narrower in CI | The decks and their faults are the same. But CI used to get other scenarios in each run, and now always gets the first few of seed 1. The others need other seeds, by hand. The fifth of `embedded` is a full disk, and four of those in a row broke no promise |
+| the check: its readers | a lighter load on the old files | They now also pick the three files that only the drills save, which took 29% of their reads in one run. The writers and the faults are as before |
+
+The same reader tried the exchange of reads on another grid, on two to four ranks, under both MPIs and in both formats, with and without compression. A program compared 357 random
+collective reads with a model, and 208 of them were exchanged. They had holes, layers, held and buffered writes, overlapping and empty ranks, strided memory and `external32`,
+and some passed the end of the file. No byte or count was wrong. ROMIO agreed with the model's bytes, once its sieving and collective buffering of writes were off.
+One rank read 2.2 GB of a file of over 5 GB rightly. A damaged block failed the read on every rank, and other parts could then be read through the same handle.
