@@ -144,3 +144,16 @@ A reader who wrote none of them read the four fixes above, that of [a restart's 
 - If a holder's flush stores one window and then gets no memory, its object stays open on the servers, and two quick restarts can still make it unreadable. This one has since been [shown and mended](other-projects-tests.md#what-was-mended).
 - A later write's answer can hide an earlier one's, so a write may be given up sooner than its new rule says. It is never sooner than before.
 - A spell that given-up rebuilds have begun, and then a cut of 19 s, might together refuse a call. Whether a fault that must be survived can begin such a spell was not established. A hung disk during rebuilds would be the test.
+
+## The sweep for 0.3.0
+
+The whole suite ran on 5317677e from seed 230,110,000 on, with 15% more seeds than usual. That is 106,246 seeds of the scenarios that must hold, and took 23,300 processor seconds.
+**None lost data, gave a wrong answer or split an outcome. Two had a late call.** A third, among the seeds of an open bug, was late in a way that its test did not know.
+
+| seed | what happened | now |
+| --- | --- | --- |
+| `flat-closes`: 230111786 | A close waited 30 s for a killed holder of the turn. The folder was then full for 18 s, and the close went on only 35 s later, as it ended another dead job's draft. It succeeded after 68 s, of 60 | This looks like the listed wait for two dead jobs, which had no test. It is now in `late_seeds.rs` |
+| `jobs`: 230119271 | A save met a full server just after another job's node had lost power. It went on only when that job's lease had lapsed, although a third job had committed its number in the second second. It got `SHEAF_CONFLICT` after 32 s, of 30 | Listed, and in `late_seeds.rs` |
+| `crawling-aggregator`: 230110312 | A call whose only aggregator crawled was refused after 327 s | That is the open bug of this scenario. The judge did not name that cause, and why was not traced |
+
+The causes were read from the seeds' logs, and not proved by a fix. None was fixed, since a change there draws all seeds anew, and the last such change took hours to settle.
