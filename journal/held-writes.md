@@ -101,7 +101,20 @@ The leader then did over half of all the work, mostly copying, while the other r
 Reading only the wanted parts cannot help, since a checksum covers 64 KiB, which is more than a row. So such reads now use the exchange that tiny pieces had.
 Each rank reads whole windows of its own domain, and hands out their bytes. Messages have 128 KiB, so it takes 1.25 MiB a rank, and needs no least number of pieces.
 
-**Nothing here was timed on an idle machine.** The load was 100 to 170 on 32 cores, and the build was the optimised debug one. *Work* is milliseconds of `perf`'s samples outside MPI's waits and the scheduler,
+The change by itself was timed afterwards, in turn with 31ad1588 on an idle machine of 32 cores, with the `quick` profile. These are milliseconds for the 2 GB of `ways`, saved by HDF5 on 32 ranks, in all three runs.
+
+| restart | before | after |
+| --- | --- | --- |
+| `segments` in memory, on 24 ranks | 1,851; 1,843; 1,873 | 694; 612; 660 |
+| the same on the disk | 3,088; 2,552; 2,590 | 1,473; 1,448; 1,540 |
+| `flat` in memory, on 32 ranks | 1,601; 1,554; 1,543 | 460; 532; 558 |
+| on 24 | 1,507; 1,428; 1,489 | 436; 456; 464 |
+| `flat` on the disk, on 32 ranks | 1,281; 1,238; 1,287 | 899; 892; 890 |
+| on 24 | 1,388; 1,310; 1,363 | 965; 992; 975 |
+
+The restart of `segments` on the same ranks took as long as before. The model below had promised 390 to 460 ms for the first row.
+
+**The options were not timed on an idle machine.** The load was 100 to 170 on 32 cores, and the build was the optimised debug one. *Work* is milliseconds of `perf`'s samples outside MPI's waits and the scheduler,
 the median of three restarts from memory. These are 500 MB of the case `large`, saved on 32 ranks and read on 24.
 
 | | MB read | work of all ranks | of the busiest | ms under that load |
