@@ -71,8 +71,9 @@ static uintptr_t find_in_symbols(const char *image, size_t size, ElfW(Word) kind
 }
 
 static void *find_in_file(const char *path, const struct link_map *loaded, ElfW(Word) kind, const char *name) {
-    /* Within a creation by netCDF, this library's fopen would ask the store about the path. */
-    FILE *file = NEXT(fopen)(path, "re");
+    /* Within a creation by netCDF, this library's fopen would ask the store about the path.
+     * There is no next one if the C library was loaded first, and then the name is that library's. */
+    FILE *file = (NEXT(fopen) ?: fopen)(path, "re");
     if (!file) return NULL;
     struct stat found;
     char *image = MAP_FAILED;
