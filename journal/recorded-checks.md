@@ -172,6 +172,25 @@ The self-test caught all 64 tampered rows, and all 37 falsified drills. It also 
 
 The check still does not reach compression, several arrays or fill values, `sheaf diff`, commands under a launcher, provisional closes or HDF5. It cannot see whether a restart went in sheets.
 
+## On f991c981, the code of 0.3.0
+
+A language model that had written none of Sheaf or of the check ran `--wide --seed 9201 --duration 360` once, on all six backends. The release build called itself `0.3.0+f991c981.31fda0a3`, and the check was that of 92574054.
+
+| calls | faults | rows exercised | goals missed | load, on 32 cores | seconds | violations |
+| ---: | ---: | ---: | ---: | --- | ---: | --- |
+| 46,727 | 1,554 | all 64 | none | 23 to 156, with a median of 83 | 516 | five calls, under row 33, and one of them also under row 24 |
+
+**The check did not pass.** No confirmed checkpoint was lost, no byte was wrong, no outcome was split, and no call was late.
+All five calls got `SHEAF_NO_SPACE` in the 16 s for which one flat folder was full. The other five backends broke nothing.
+
+| violation | cause |
+| --- | --- |
+| Four reads, by two jobs of four and two ranks, had no room to record their outcome. One of them also met a reset connection, which is why it counts under row 24. In that time 61 other reads worked, and so did both jobs once there was room | the open bug `folder/reads_fail_once_the_reserve_is_spent` |
+| `sheaf rm --after` could not make its directory in `.work`, and gave up after 12 s. The file stayed as it was | the open bug `folder/rm_fails_beside_a_writer_that_takes_all_room`, which also took 12 s under seed 7011 |
+
+The second is wider than [the list](../docs/bugs.md#in-a-folder) had it. The check takes the room once and then writes no more, so the writers that took the room were probably Sheaf's own waiting saves, and no other program.
+A `sheaf unpin` failed in the same way at the same time. The judge allows that, since row 33 names only reads and `sheaf rm`. Both now have a line in the list, and no test.
+
 ## What the testers found in the fixes
 
 Testers who attacked each batch of fixes on the real system found more bugs than the check did, and many that the fixes had made.
