@@ -70,6 +70,29 @@ pub struct Variable {
     pub attributes: Vec<Attribute>,
 }
 
+/// A cell of `variable` as netCDF fills it: its attribute `_FillValue`, or else the default of its type.
+pub fn fill_value(variable: &Variable) -> Vec<u8> {
+    const REAL: f64 = 9.969_209_968_386_869e36;
+    let is_one_cell = |it: &&Attribute| {
+        it.element == variable.element && it.cells.len() as u64 == it.element.size()
+    };
+    let own = variable.attributes.iter().find(|it| it.name == "_FillValue").filter(is_one_cell);
+    match (own, variable.element) {
+        (Some(attribute), _) => attribute.cells.clone(),
+        (_, Element::Int8) => (-i8::MAX).to_ne_bytes().into(),
+        (_, Element::Int16) => (-i16::MAX).to_ne_bytes().into(),
+        (_, Element::Int32) => (-i32::MAX).to_ne_bytes().into(),
+        (_, Element::Int64) => (1 - i64::MAX).to_ne_bytes().into(),
+        (_, Element::Uint8) => u8::MAX.to_ne_bytes().into(),
+        (_, Element::Uint16) => u16::MAX.to_ne_bytes().into(),
+        (_, Element::Uint32) => u32::MAX.to_ne_bytes().into(),
+        (_, Element::Uint64) => (u64::MAX - 1).to_ne_bytes().into(),
+        (_, Element::Float32) => (REAL as f32).to_ne_bytes().into(),
+        (_, Element::Float64) => REAL.to_ne_bytes().into(),
+        (_, element) => vec![0; element.size() as usize],
+    }
+}
+
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Dataset {
     pub dimensions: Vec<Dimension>,

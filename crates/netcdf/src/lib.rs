@@ -2,7 +2,7 @@
 //!
 //! An [`Export`] says where each byte of a checkpoint belongs in a file of the format CDF-5, so any number of
 //! processes can write that side by side. An [`Import`] gives any range of the checkpoint that a file stands for.
-//! The classic formats are read here. netCDF-4 is read by the netCDF library, which is loaded only then.
+//! The classic formats are read here. netCDF-4 is read by the netCDF library and its HDF5, which are loaded only then.
 
 mod attributes;
 mod classic;
@@ -10,7 +10,6 @@ mod dataset;
 mod export;
 mod import;
 mod library;
-mod slabs;
 #[cfg(test)]
 mod tests;
 

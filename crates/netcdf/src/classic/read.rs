@@ -63,7 +63,11 @@ pub fn read_header(file: &File, size: u64) -> Result<(Dataset, Vec<Place>)> {
             damaged(format!("the size of {} is not that of its shape and type", variable.name))
         );
     }
-    check_places(&dataset, &places, header.at, file, size)?;
+    let end = check_places(&dataset, &places, header.at, size)?;
+    // Only records are added after the header is written. Another file may end in anything, as one from memory does.
+    if dataset.variables.iter().any(|variable| records > 0 || dataset.has_records(variable)) {
+        check_no_more_records(file, end, size)?;
+    }
     // A header that has shrunk may leave its old end behind, but that names no other variable.
     if let Ok((next, _)) = header.variable(&dataset) {
         let is_within = places.iter().all(|place| place.begin >= header.at);
@@ -81,14 +85,8 @@ fn check_unique<'a>(names: impl Iterator<Item = &'a str>) -> Result<()> {
     }
 }
 
-/// Fails unless the variables follow each other, from the `header`'s end to that of the file.
-fn check_places(
-    dataset: &Dataset,
-    places: &[Place],
-    header: u64,
-    file: &File,
-    size: u64,
-) -> Result<()> {
+/// Fails unless the variables follow each other, between the `header`'s end and that of the file. Gives their end.
+fn check_places(dataset: &Dataset, places: &[Place], header: u64, size: u64) -> Result<u64> {
     let (mut free, mut first_record) = (header, None);
     let mut end = header;
     for at in in_stored_order(dataset) {
@@ -114,14 +112,18 @@ fn check_places(
              byte {end}"
         );
     }
-    // Some writers pad a file with zeros.
+    Ok(end)
+}
+
+/// Fails if anything but padding follows the last record that the header counts, which ends at `end`.
+fn check_no_more_records(file: &File, end: u64, size: u64) -> Result<()> {
     let end = end.next_multiple_of(WORD).min(size);
     let mut next = vec![0; (size - end).min(1 << 20) as usize];
     file.read_exact_at(&mut next, end)?;
     ensure!(
-        dataset.variables.is_empty() || next.iter().all(|byte| *byte == 0),
-        "it has data from byte {end} on that its header does not list: its writer has not closed \
-         it, or the header is damaged"
+        next.iter().all(|byte| *byte == 0),
+        "it has data from byte {end} on that its header does not list. That may be records of a \
+         writer that has not closed it. To do without them, import a copy that `nccopy` has made"
     );
     Ok(())
 }
@@ -173,7 +175,9 @@ impl Header<'_> {
         let bad = || damaged(format!("there is no name at byte {at}"));
         ensure!((1..=MAX_NAME).contains(&length), bad());
         let name = String::from_utf8(self.bytes(length)?).ok();
-        name.filter(|name| !name.contains(char::is_control)).with_context(bad)
+        // Outside define mode, the library shortens a name by padding it with null characters.
+        let name = name.as_deref().map(|name| name.trim_end_matches('\0').to_owned());
+        name.filter(|name| !name.is_empty() && !name.contains(char::is_control)).with_context(bad)
     }
 
     fn element(&mut self, owner: &str) -> Result<Element> {
