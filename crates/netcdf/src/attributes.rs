@@ -98,15 +98,7 @@ pub fn check_name(name: &str) -> Result<(), &'static str> {
         _ if !name.starts_with(may_start) => {
             Err("has a name that starts with no letter, digit or underscore, unlike any in netCDF")
         }
-        _ => check_composed(name),
-    }
-}
-
-/// The netCDF library brings a name into Unicode's form NFC before it looks for it, and so finds no other.
-pub fn check_composed(name: &str) -> Result<(), &'static str> {
-    match unicode_normalization::is_nfc(name) {
-        true => Ok(()),
-        false => Err("has a name that is not in Unicode's form NFC, which netCDF cannot look up"),
+        _ => Ok(()),
     }
 }
 

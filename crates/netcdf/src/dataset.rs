@@ -140,6 +140,14 @@ impl LeftOut {
     }
 }
 
+/// The netCDF library brings a `name` into Unicode's form NFC before it looks for it, and so finds no other.
+/// The error is about the array or attribute of this `full_name`.
+pub fn check_composed(name: &str, full_name: &str) -> Result<()> {
+    let why = || format!("uses the name {name}, which netCDF finds only in Unicode's form NFC");
+    ensure!(unicode_normalization::is_nfc(name), unfit(full_name, why()));
+    Ok(())
+}
+
 /// The error for something of this `name` that the other side cannot have.
 pub fn unfit(name: &str, why: impl std::fmt::Display) -> anyhow::Error {
     anyhow::anyhow!("{name} {why}. To leave it out, add --without '{name}'")

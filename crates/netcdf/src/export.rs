@@ -10,7 +10,7 @@ use sheaf_core::arrays::{Array, Contents, Element, Order};
 use crate::attributes::{check_name, to_netcdf};
 use crate::classic::{Place, write_header};
 use crate::dataset::{
-    Attribute, Dataset, Dimension, LeftOut, Variable, code_of, swap_bytes, unfit,
+    Attribute, Dataset, Dimension, LeftOut, Variable, check_composed, code_of, swap_bytes, unfit,
 };
 
 /// The attribute, and its text, by which xarray knows bytes for booleans.
@@ -57,6 +57,7 @@ impl Export {
         for (array, _) in &chosen {
             plan.add(array, contents, &mut left_out)?;
         }
+        check_all_composed(&plan.dataset)?;
         left_out.check_all_met()?;
         ensure!(!chosen.is_empty() || contents.is_empty(), "all its arrays are left out");
         let (header, places, size) = write_header(&plan.dataset)?;
@@ -84,6 +85,20 @@ impl Export {
         }
         Ok(())
     }
+}
+
+fn check_all_composed(dataset: &Dataset) -> Result<()> {
+    let check_attributes = |owner: &str, attributes: &[Attribute]| {
+        attributes
+            .iter()
+            .try_for_each(|it| check_composed(&it.name, &format!("{owner}:{}", it.name)))
+    };
+    for Variable { name, dimensions, attributes, .. } in &dataset.variables {
+        check_composed(name, name)?;
+        dimensions.iter().try_for_each(|&at| check_composed(&dataset.dimensions[at].name, name))?;
+        check_attributes(name, attributes)?;
+    }
+    check_attributes("", &dataset.attributes)
 }
 
 #[derive(Default)]

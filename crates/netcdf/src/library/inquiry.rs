@@ -9,8 +9,9 @@ use sheaf_core::arrays::Element;
 
 use super::calls::Calls;
 use super::hdf5::Member;
-use crate::attributes::check_composed;
-use crate::dataset::{Attribute, Dataset, Dimension, LeftOut, Variable, element_of, unfit};
+use crate::dataset::{
+    Attribute, Dataset, Dimension, LeftOut, Variable, check_composed, element_of, unfit,
+};
 
 const GLOBAL: c_int = -1;
 const STRING: c_int = 12;
@@ -192,8 +193,7 @@ impl Inquiry<'_> {
             if !self.left_out.has(&full_name) {
                 let too_long = || format!("has a name of more than {MAX_NAME} bytes");
                 ensure!(name.len() <= MAX_NAME, unfit(&full_name, too_long()));
-                // The library would look for another name.
-                check_composed(&name).map_err(|why| unfit(&full_name, why))?;
+                check_composed(&name, &full_name)?;
                 let (element, cells) = self.value(id, &CString::new(&*name)?, &full_name)?;
                 attributes.push(Attribute { name, element, cells });
             }
