@@ -103,7 +103,7 @@ impl Args {
             };
             let share = crew.share(size);
             let pieces = crew.work("Importing", |_| opened.find_data(share))?;
-            let read = |wanted: &Extents, into: &mut [u8]| opened.read(input, wanted, into);
+            let read = |wanted: &Extents, into: &mut [u8]| opened.read(input, share, wanted, into);
             let data_bytes = Feed::save(crew, "Importing", arguments, pieces, read)?.bytes;
             if crew.is_first() && self.format.is_none() && opened.is_netcdf() {
                 show::remark(
@@ -208,13 +208,14 @@ impl Input {
     }
 
     /// Fills `into` with the `wanted` extents of the checkpoint, as the file at `path` had them when it was opened.
-    fn read(&self, path: &Path, wanted: &Extents, into: &mut [u8]) -> Result<()> {
+    /// They lie in this rank's `share`.
+    fn read(&self, path: &Path, share: ByteRange, wanted: &Extents, into: &mut [u8]) -> Result<()> {
         let mut filled = 0;
         let read = wanted.iter().try_for_each(|range| {
             let place = &mut into[ByteRange::at(filled, range.len()).indices()];
             filled += range.len();
             match &self.netcdf {
-                Some(netcdf) => netcdf.read(range.start, place),
+                Some(netcdf) => netcdf.read(share, range.start, place),
                 None => Ok(self.file.read_exact_at(place, range.start)?),
             }
         });

@@ -96,67 +96,82 @@ impl Import {
         Ok(Self { arrays: arrays.collect(), contents, cells })
     }
 
-    /// Fills `into` with the checkpoint's bytes from `offset` on.
-    pub fn read(&self, offset: u64, into: &mut [u8]) -> Result<()> {
+    /// Fills `into` with the checkpoint's bytes from `offset` on. Only chunks that have bytes of this process's
+    /// `share` of the checkpoint are unpacked with them.
+    pub fn read(&self, share: ByteRange, offset: u64, into: &mut [u8]) -> Result<()> {
         let wanted = ByteRange::at(offset, into.len() as u64);
         let first = self.arrays.partition_point(|array| array.range.end <= offset);
         for array in self.arrays[first..].iter().take_while(|array| array.range.start < wanted.end)
         {
             let Some(part) = array.range.intersect(wanted) else { continue };
             let into = &mut into[part.relative_to(offset).indices()];
-            let read = self.read_bytes(array, part.start - array.range.start, into);
+            let start = array.range.start;
+            let share = array.range.intersect(share.cover(part)).unwrap_or(part).relative_to(start);
+            let read = match &self.cells {
+                Cells::Classic(file, places) => read_classic(
+                    file,
+                    places[array.variable],
+                    array.element,
+                    part.start - start,
+                    into,
+                ),
+                Cells::Library(file) => file.read(array.variable, share, part.start - start, into),
+            };
+            let read = read.and_then(|()| check_truths(array, into));
             read.with_context(|| format!("cannot read {}", array.name))?;
         }
         Ok(())
     }
+}
 
-    /// As [`Self::read_cells`], for bytes that may start and end within a cell.
-    fn read_bytes(&self, array: &Imported, mut offset: u64, mut rest: &mut [u8]) -> Result<()> {
-        let size = array.element.size() as usize;
-        while !rest.is_empty() {
-            let within = offset as usize % size;
-            let is_whole = within == 0 && rest.len() >= size;
-            let length =
-                if is_whole { rest.len() / size * size } else { rest.len().min(size - within) };
-            let (part, after) = rest.split_at_mut(length);
-            if is_whole {
-                self.read_cells(array, offset, part)?;
-            } else {
-                let mut cell = vec![0; size];
-                self.read_cells(array, offset - within as u64, &mut cell)?;
-                part.copy_from_slice(&cell[within..][..length]);
-            }
-            (offset, rest) = (offset + length as u64, after);
+/// Fills `rest` with a variable's bytes from `offset` on, which may start and end within a cell.
+fn read_classic(
+    file: &File,
+    place: Place,
+    element: Element,
+    mut offset: u64,
+    mut rest: &mut [u8],
+) -> Result<()> {
+    let read_cells = |offset: u64, into: &mut [u8]| -> Result<()> {
+        let mut filled = 0;
+        for range in place.ranges(ByteRange::at(offset, into.len() as u64)) {
+            file.read_exact_at(
+                &mut into[ByteRange::at(filled, range.len()).indices()],
+                range.start,
+            )?;
+            filled += range.len();
         }
+        swap_bytes(element, into);
         Ok(())
+    };
+    let size = element.size() as usize;
+    while !rest.is_empty() {
+        let within = offset as usize % size;
+        let is_whole = within == 0 && rest.len() >= size;
+        let length =
+            if is_whole { rest.len() / size * size } else { rest.len().min(size - within) };
+        let (part, after) = rest.split_at_mut(length);
+        if is_whole {
+            read_cells(offset, part)?;
+        } else {
+            let mut cell = vec![0; size];
+            read_cells(offset - within as u64, &mut cell)?;
+            part.copy_from_slice(&cell[within..][..length]);
+        }
+        (offset, rest) = (offset + length as u64, after);
     }
+    Ok(())
+}
 
-    /// Fills `into` with whole cells of `array`, from its byte at `offset` on.
-    fn read_cells(&self, array: &Imported, offset: u64, into: &mut [u8]) -> Result<()> {
-        match &self.cells {
-            Cells::Classic(file, places) => {
-                let mut filled = 0;
-                for range in places[array.variable].ranges(ByteRange::at(offset, into.len() as u64))
-                {
-                    file.read_exact_at(
-                        &mut into[ByteRange::at(filled, range.len()).indices()],
-                        range.start,
-                    )?;
-                    filled += range.len();
-                }
-                swap_bytes(array.element, into);
-            }
-            Cells::Library(file) => file.read(array.variable, offset, into)?,
-        }
-        ensure!(
-            array.element != Element::Bool || into.iter().all(|cell| *cell <= 1),
-            "it is marked as bool, and has a cell that is neither 0 nor 1. To take it as bytes, add \
-             --without '{}:{}'",
-            array.name,
-            BOOL_MARK.0
-        );
-        Ok(())
-    }
+fn check_truths(array: &Imported, cells: &[u8]) -> Result<()> {
+    ensure!(
+        array.element != Element::Bool || cells.iter().all(|cell| *cell <= 1),
+        "it is marked as bool, and has a cell that is neither 0 nor 1. To take it as bytes, add \
+         --without '{}:{}'",
+        array.name,
+        BOOL_MARK.0
+    );
+    Ok(())
 }
 
 /// The array that `variable` stands for. This adds its dimensions and attributes to the `metadata`.

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 
+use sheaf_core::ByteRange;
 use sheaf_core::arrays::{Array, Contents, Element, Metadata, Order};
 
 use crate::{Export, Import, LeftOut};
@@ -58,7 +59,7 @@ fn any_range_of_an_export_is_imported_as_it_was() {
         assert_eq!(import.contents, contents);
         for (start, end) in (0..=bytes.len()).flat_map(|end| (0..=end).map(move |it| (it, end))) {
             let mut found = vec![0; end - start];
-            import.read(start as u64, &mut found).unwrap();
+            import.read(ByteRange::at(0, 0), start as u64, &mut found).unwrap();
             assert_eq!(found, bytes[start..end]);
         }
     }
@@ -85,7 +86,7 @@ fn no_flipped_bit_of_the_header_gives_cells_from_the_wrong_place() {
     let cells_of = |import: &Import, except: Option<&Array>| {
         let read = |(array, offset): (&Array, u64)| {
             let mut cells = vec![0; array.bytes() as usize];
-            import.read(offset, &mut cells).unwrap();
+            import.read(ByteRange::at(0, 0), offset, &mut cells).unwrap();
             cells
         };
         let is_compared =

@@ -174,9 +174,13 @@ impl Header<'_> {
         let (at, length) = (self.at, self.count()?);
         let bad = || damaged(format!("there is no name at byte {at}"));
         ensure!((1..=MAX_NAME).contains(&length), bad());
-        let name = String::from_utf8(self.bytes(length)?).ok();
-        // Outside define mode, the library shortens a name by padding it with null characters.
-        let name = name.as_deref().map(|name| name.trim_end_matches('\0').to_owned());
+        let padded = self.bytes(length.next_multiple_of(WORD))?;
+        let mut name = &padded[..length as usize];
+        // Outside define mode, the library shortens a name by filling it up with null characters.
+        if name.ends_with(&[0]) {
+            name = &padded[..padded.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1)];
+        }
+        let name = String::from_utf8(name.to_vec()).ok();
         name.filter(|name| !name.is_empty() && !name.contains(char::is_control)).with_context(bad)
     }
 

@@ -48,6 +48,8 @@ pub struct Member {
 pub struct Storage {
     pub extent: Vec<usize>,
     pub chunk: Option<Vec<usize>>,
+    /// Whether its chunks are compressed or checked, and so can only be read whole.
+    pub is_filtered: bool,
     /// The bytes that HDF5 stores for each cell that is read.
     pub cell: usize,
     pub fill: Option<Vec<u8>>,
@@ -196,7 +198,8 @@ impl Calls {
                 ))?;
                 fill = Some(value.to_ne_bytes()[..cell].to_vec());
             }
-            Ok(Ok(Storage { extent, chunk, cell, fill }))
+            let is_filtered = (self.H5Pget_nfilters)(creation.id) != 0;
+            Ok(Ok(Storage { extent, chunk, is_filtered, cell, fill }))
         }
     }
 
@@ -212,28 +215,22 @@ impl Calls {
         }
     }
 
-    /// Reads the `part` of a `window` of `dataset` to its place in `into`, which has the whole window.
-    pub fn read(
-        &self,
-        dataset: &Handle,
-        window: &Slab,
-        part: &Slab,
-        into: &mut [u8],
-    ) -> Result<()> {
+    /// Reads the `part` of a box `all` of `dataset` to its place in `into`, which has that whole box.
+    pub fn read(&self, dataset: &Handle, all: &Slab, part: &Slab, into: &mut [u8]) -> Result<()> {
         let (native, cell) = self.native_type(dataset)?;
         let lengths = |slab: &Slab| Vec::from_iter(slab.iter().map(|range| range.len() as u64));
         let count = lengths(part);
         let in_file = Vec::from_iter(part.iter().map(|range| range.start as u64));
         let from_start = |(at, range): (&u64, &std::ops::Range<usize>)| at - range.start as u64;
-        let in_memory = Vec::from_iter(in_file.iter().zip(window).map(from_start));
+        let in_memory = Vec::from_iter(in_file.iter().zip(all).map(from_start));
         // SAFETY: Each list has a number for each axis. HDF5 stores only within `memory`, which is as large as `into`.
         unsafe {
             let file = self.handle((self.H5Dget_space)(dataset.id))?;
             let rank = self.extent(&file)?.len();
-            if rank != window.len() || cells_in(window).checked_mul(cell) != Some(into.len()) {
+            if rank != all.len() || cells_in(all).checked_mul(cell) != Some(into.len()) {
                 bail!("the input has changed while it was read");
             }
-            let memory = (self.H5Screate_simple)(rank as c_int, lengths(window).as_ptr(), null());
+            let memory = (self.H5Screate_simple)(rank as c_int, lengths(all).as_ptr(), null());
             let memory = self.handle(memory)?;
             // A scalar has no parts.
             for (space, start) in

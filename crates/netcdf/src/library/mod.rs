@@ -5,6 +5,7 @@
 mod calls;
 mod hdf5;
 mod inquiry;
+mod unpacked;
 mod windows;
 
 use std::ffi::CString;
@@ -15,14 +16,18 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use sheaf_core::ByteRange;
 
 use self::calls::{Calls, with_library};
 use self::hdf5::{Handle, Storage};
 use self::inquiry::{Description, describe};
-use self::windows::{Grid, Kept, Slab, cells_in};
+use self::unpacked::{Kept, Place, Unpacked};
+use self::windows::{Grid, Slab, cells_in, stretches};
 use crate::dataset::{Dataset, LeftOut, fill_value, unfit};
 
 pub const MAGIC: &[u8] = b"\x89HDF\r\n\x1a\n";
+/// HDF5 makes a call for each row that it reads of a part of a chunk. For shorter rows it reads the chunk whole.
+const SHORTEST_ROW: usize = 512;
 
 /// Whether the `file` of this `size` is HDF5's, which may come after a block of its user's.
 pub fn is_hdf5(file: &File, size: u64) -> Result<bool> {
@@ -40,7 +45,8 @@ pub fn is_hdf5(file: &File, size: u64) -> Result<bool> {
 pub struct LibraryFile {
     variables: Vec<Stored>,
     /// It is `None` only while this is dropped.
-    reader: Mutex<Option<Reader>>,
+    file: Option<Handle>,
+    windows: Mutex<Kept>,
 }
 
 struct Stored {
@@ -48,16 +54,10 @@ struct Stored {
     grid: Grid,
     /// The dataset's lengths. Along an unlimited dimension, it may be shorter than the variable.
     extent: Vec<usize>,
+    /// The bytes of a chunk if HDF5 is to read those whole, and otherwise 0.
     chunk_bytes: usize,
     /// The value of a cell that nobody has written.
     fill: Vec<u8>,
-}
-
-struct Reader {
-    windows: Kept,
-    /// The dataset that was read last, and its place among the variables.
-    dataset: Option<(usize, Handle)>,
-    file: Handle,
 }
 
 impl LibraryFile {
@@ -75,31 +75,35 @@ impl LibraryFile {
             let stored =
                 (0..description.links.len()).map(|at| Stored::of(calls, &file, &description, at));
             let variables = stored.collect::<Result<_>>()?;
-            let reader = Reader { windows: Kept::default(), dataset: None, file };
-            Ok((description.dataset, Self { variables, reader: Mutex::new(Some(reader)) }))
+            Ok((
+                description.dataset,
+                Self { variables, file: Some(file), windows: Mutex::default() },
+            ))
         })
     }
 
-    /// Fills `into` with the bytes of a `variable` from `offset` on.
-    pub fn read(&self, variable: usize, offset: u64, mut into: &mut [u8]) -> Result<()> {
-        let stored = &self.variables[variable];
+    /// Fills `into` with the bytes of a `variable` from `offset` on. They lie in its `share`, which is all that this
+    /// process is going to read of it.
+    pub fn read(
+        &self,
+        variable: usize,
+        share: ByteRange,
+        offset: u64,
+        mut into: &mut [u8],
+    ) -> Result<()> {
+        let (stored, file) =
+            (&self.variables[variable], self.file.as_ref().context("it is closed")?);
         let (cell, mut offset) = (stored.fill.len(), offset as usize);
-        let mut reader = self.reader.lock();
-        let Reader { windows, dataset, file } = reader.as_mut().context("the file is closed")?;
+        let wanted = share.start as usize / cell..(share.end as usize).div_ceil(cell);
+        let mut windows = self.windows.lock();
         while !into.is_empty() {
-            let (window, first) = stored.grid.window_at(offset / cell);
-            let read = |calls: &Calls| {
-                let open = match dataset.take().filter(|(known, _)| *known == variable) {
-                    Some((_, open)) => open,
-                    None => calls.open_dataset(file, &stored.link, stored.chunk_bytes)?,
-                };
-                stored.read(calls, &dataset.insert((variable, open)).1, &window)
-            };
-            let bytes =
-                windows.get((variable, first), cells_in(&window) * cell, || with_library(read))?;
-            let bytes = &bytes[offset - first * cell..];
-            let own = into.split_off_mut(..bytes.len().min(into.len())).unwrap_or_default();
-            own.copy_from_slice(&bytes[..own.len()]);
+            let (window, first) = stored.grid.window_at(offset / cell, &wanted);
+            let place = Place { variable, start: first * cell, length: cells_in(&window) * cell };
+            let within = offset - place.start;
+            let own =
+                into.split_off_mut(..into.len().min(place.length - within)).unwrap_or_default();
+            let unpack = || with_library(|calls| stored.unpack(calls, file, &window));
+            windows.take(place, within, own, unpack)?;
             offset += own.len();
         }
         Ok(())
@@ -109,7 +113,7 @@ impl LibraryFile {
 impl Drop for LibraryFile {
     fn drop(&mut self) {
         let close = |_: &Calls| {
-            drop(self.reader.get_mut().take());
+            drop(self.file.take());
             Ok(())
         };
         with_library(close).ok();
@@ -124,7 +128,8 @@ impl Stored {
         let name = &variable.name;
         let storage = calls.open_dataset(file, &link, 0).and_then(|open| calls.storage(&open));
         let storage = storage.with_context(|| format!("cannot read {name}"))?;
-        let Storage { extent, chunk, cell, fill } = storage.map_err(|why| unfit(name, why))?;
+        let Storage { extent, chunk, is_filtered, cell, fill } =
+            storage.map_err(|why| unfit(name, why))?;
         let element = variable.element;
         let wrong_size = || format!("has cells of {cell} bytes, which netCDF takes for {element}");
         ensure!(cell as u64 == element.size(), unfit(name, wrong_size()));
@@ -139,23 +144,45 @@ impl Stored {
             extent.len() == shape.len() && (0..shape.len()).all(fits),
             unfit(name, wrong_shape())
         );
+        let has_short_rows =
+            |chunk: &[usize]| chunk.last().is_some_and(|row| row * cell < SHORTEST_ROW);
+        let chunk = chunk.filter(|chunk| is_filtered || has_short_rows(chunk));
         Ok(Self {
             link,
             grid: Grid::new(&shape, cell, chunk.as_deref()),
             extent,
-            chunk_bytes: chunk.into_iter().flatten().fold(cell, usize::saturating_mul),
+            chunk_bytes: chunk
+                .map_or(0, |chunk| chunk.into_iter().fold(cell, usize::saturating_mul)),
             fill: fill.unwrap_or_else(|| fill_value(variable)),
         })
     }
 
-    fn read(&self, calls: &Calls, dataset: &Handle, window: &Slab) -> Result<Vec<u8>> {
-        // If the writer has switched filling off, HDF5 stores nothing for what was never written.
-        let mut bytes = self.fill.repeat(cells_in(window));
-        let within =
-            window.iter().zip(&self.extent).map(|(range, end)| range.start..range.end.min(*end));
-        for part in self.grid.reads(&within.collect()) {
-            calls.read(dataset, window, &part, &mut bytes)?;
+    fn unpack(&self, calls: &Calls, file: &Handle, window: &Slab) -> Result<Unpacked> {
+        let dataset = calls.open_dataset(file, &self.link, self.chunk_bytes)?;
+        let read = |part: &Slab| -> Result<Vec<u8>> {
+            // If the writer has switched filling off, HDF5 stores nothing for what was never written.
+            let mut bytes = self.fill.repeat(cells_in(part));
+            let within =
+                part.iter().zip(&self.extent).map(|(range, end)| range.start..range.end.min(*end));
+            let stored = Slab::from_iter(within);
+            if cells_in(&stored) > 0 {
+                calls.read(&dataset, part, &stored, &mut bytes)?;
+            }
+            Ok(bytes)
+        };
+        if self.chunk_bytes == 0 {
+            return read(window).map(Unpacked::Memory);
         }
-        Ok(bytes)
+        let cell = self.fill.len();
+        let mut unpacked = Unpacked::with_room_for(cells_in(window) * cell)?;
+        for part in self.grid.reads(window) {
+            let bytes = read(&part)?;
+            let mut rest = &*bytes;
+            for stretch in stretches(window, &part) {
+                let own = rest.split_off(..stretch.len() * cell).unwrap_or_default();
+                unpacked.write(stretch.start * cell, own)?;
+            }
+        }
+        Ok(unpacked)
     }
 }
