@@ -1,6 +1,7 @@
 //! The folder as a whole: whose it is, what a restart keeps of it, and how its names are synced.
 //!
 //! - A server uses only a folder that has its own stamp, or neither a stamp nor objects.
+//! - A server syncs all files that it finds before it serves, whoever has put them there.
 //! - A restart keeps sealed objects. Open ones are [resumed](crate::resuming), or [left over](crate::leftovers).
 //! - A change of names counts as durable only if no sync of the folder failed while it was made.
 

@@ -7,6 +7,9 @@
 //! A leftover goes once its writer is fenced or its attempt is over, or when the disk is full. What a rank
 //! has added to a draft stays as long as any draft names it: a close copies it only for its own checkpoint,
 //! and the job's other opens go on with the draft.
+//!
+//! A leftover says nothing of the object that has its name. A later boot may have taken other stripes under
+//! that name, and sealed them.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -15,11 +18,11 @@ use std::sync::Arc;
 
 use sheaf_core::durable::FIRST_RANK_EPOCH;
 use sheaf_core::message::server::ServerError;
-use sheaf_core::{Boot, ObjectId, timeouts};
+use sheaf_core::{Boot, Epoch, ObjectId, timeouts};
 
 use crate::disk::Disk;
 use crate::format::Kind;
-use crate::objects::Objects;
+use crate::objects::{Objects, State};
 use crate::server::Server;
 
 /// As many objects as one boot can have open.
@@ -58,12 +61,27 @@ pub fn collect(disk: &dyn Disk, boot: Boot, resumed: &Objects) -> io::Result<Lef
 }
 
 impl Server {
+    /// Makes a leftover of the object, if it is still open.
+    pub(crate) async fn leave_over(&self, id: ObjectId) {
+        let Ok(object) = self.objects.lock().get(id) else { return };
+        let object = object.exclusive().await;
+        if object.is_open() {
+            *object.state.lock() = State::Dropped(ServerError::Missing);
+            self.leftovers.update(|all| all.entry(id).or_default().push(Kind::Open.name(id)));
+        }
+    }
+
     /// Removes each leftover once no save or draft can want it.
     pub(crate) async fn expire_leftovers(self: &Arc<Self>) -> Infallible {
-        while !self.leftovers.lock().is_empty() {
+        loop {
+            self.leftovers.wait_until(|all| !all.is_empty()).await;
             let mut unwanted = Vec::new();
             for object in self.objects_left_over() {
-                match self.fences.admit(object).await {
+                // One whose seal has failed is about to be copied, even if its writer has been fenced since.
+                // No epoch 0 is ever granted, so that is fenced only with its whole attempt.
+                let has_own_file = self.leftovers_of(object).contains(&Kind::Open.name(object));
+                let epoch = if has_own_file { Epoch(0) } else { object.epoch };
+                match self.fences.admit(ObjectId { epoch, ..object }).await {
                     Ok(()) => {}
                     Err(ServerError::Fenced) => unwanted.push(object),
                     // Each of the others would wait as long for the catalog.
@@ -78,7 +96,6 @@ impl Server {
             };
             self.host.sleep(pause).await;
         }
-        std::future::pending().await
     }
 
     /// Takes out of `objects` those that a draft may name, and says whether there were any. Their attempts
@@ -99,18 +116,18 @@ impl Server {
     pub(crate) async fn free_leftovers(self: &Arc<Self>) -> bool {
         let objects = self.objects_left_over();
         self.remove_leftovers(objects.clone()).await;
-        objects.iter().any(|object| !self.leftovers.lock().contains_key(object))
+        objects.iter().any(|object| self.leftovers_of(*object).is_empty())
     }
 
     fn objects_left_over(&self) -> Vec<ObjectId> {
-        self.leftovers.lock().keys().copied().collect()
+        self.leftovers.read(|all| all.keys().copied().collect())
     }
 
     pub(crate) fn leftovers_of(&self, object: ObjectId) -> Vec<String> {
-        self.leftovers.lock().get(&object).cloned().unwrap_or_default()
+        self.leftovers.read(|all| all.get(&object).cloned()).unwrap_or_default()
     }
 
-    pub(crate) async fn remove_leftovers(self: &Arc<Self>, objects: Vec<ObjectId>) {
+    async fn remove_leftovers(self: &Arc<Self>, objects: Vec<ObjectId>) {
         let removals = self.each(objects, |server, object| async move {
             server.on_disk(move |server| server.remove_leftovers_of(object)).await
         });
@@ -119,8 +136,18 @@ impl Server {
 
     fn remove_leftovers_of(&self, object: ObjectId) {
         // Files that are still there must stay on the list, or they would leak.
-        if self.leftovers_of(object).iter().all(|name| self.disk.remove(name).is_ok()) {
-            self.leftovers.lock().remove(&object);
+        let mut removed = self.leftovers_of(object);
+        removed.retain(|name| self.disk.remove(name).is_ok());
+        self.leftovers.update(|all| {
+            let names = all.entry(object).or_default();
+            names.retain(|name| !removed.contains(name));
+            if names.is_empty() {
+                all.remove(&object);
+            }
+        });
+        // Only an object that this boot has left over has lost its own file.
+        if removed.contains(&Kind::Open.name(object)) {
+            self.forget(object);
         }
     }
 }

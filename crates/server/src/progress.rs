@@ -275,7 +275,9 @@ impl Server {
             return;
         }
         let resumed = std::mem::take(&mut progress.state.lock().resumed);
-        self.discard_resumed(resumed).await;
+        for id in resumed {
+            self.leave_over(id).await;
+        }
         if self.on_disk(move |server| progress.remove_file(&*server.disk)).await {
             self.attempts.update(|attempts| attempts.remove(&attempt));
         }

@@ -56,7 +56,7 @@ impl Server {
         let wanted = Wanted { slot, range: Some(range), checksum: read.checksum };
         let user = User::Reader(read.object.attempt);
         let found = match self.fetch(read.object, wanted, user, &self.outgoing).await {
-            Err(ServerError::Missing) if self.leftovers.lock().contains_key(&read.object) => {
+            Err(ServerError::Missing) if !self.leftovers_of(read.object).is_empty() => {
                 self.fetch_leftover(read.object, wanted).await?
             }
             // A recovery forgets who holds what, and may bring back a checkpoint that was dropped.

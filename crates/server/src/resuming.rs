@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use sheaf_core::durable::MIXED_BOOTS;
 use sheaf_core::image::Part;
-use sheaf_core::message::server::ServerError;
 use sheaf_core::{AttemptId, Boot, ObjectId};
 use sheaf_net::DiskAccess;
 
@@ -157,33 +156,7 @@ impl Server {
             object.if_open(|open| open.is_unproven = false).ok();
         } else {
             self.leave_over(part.object).await;
-            turn.progress.inspect(|progress| progress.state.lock().resumed.push(part.object));
         }
-    }
-
-    /// Says whether the object was still open.
-    async fn leave_over(&self, id: ObjectId) -> bool {
-        let Ok(object) = self.objects.lock().get(id) else { return false };
-        let object = object.exclusive().await;
-        let is_open = object.is_open();
-        if is_open {
-            *object.state.lock() = objects::State::Dropped(ServerError::Missing);
-            self.leftovers.lock().entry(id).or_default().push(Kind::Open.name(id));
-        }
-        is_open
-    }
-
-    /// Removes those of the `resumed` objects that were never sealed, once their attempt is over.
-    pub(crate) async fn discard_resumed(self: &Arc<Self>, resumed: Vec<ObjectId>) {
-        let mut unsealed = Vec::new();
-        for id in resumed {
-            if self.leave_over(id).await || !self.leftovers_of(id).is_empty() {
-                unsealed.push(id);
-            }
-        }
-        self.remove_leftovers(unsealed.clone()).await;
-        let is_gone = |id: &ObjectId| self.leftovers_of(*id).is_empty();
-        unsealed.into_iter().filter(is_gone).for_each(|id| self.forget(id));
     }
 
     /// Syncs all that the server has taken, so that its next boot can carry on even if the power is cut

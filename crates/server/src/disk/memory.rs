@@ -171,6 +171,20 @@ impl MemoryDisk {
         device.folder = snapshot.0.clone();
     }
 
+    /// Becomes a copy of itself that nobody has synced, as `cp -a` onto a new disk makes. The mount stops working.
+    pub fn move_without_sync(&self) {
+        let device = &mut *self.0.lock();
+        device.mount += 1;
+        let folder = &mut device.folder;
+        folder.durable_names.clear();
+        folder.changed = folder.names.keys().cloned().collect();
+        for file in folder.files.values_mut() {
+            for (offset, bytes) in std::mem::take(&mut file.durable) {
+                file.dirty.entry(offset).or_insert(bytes);
+            }
+        }
+    }
+
     /// Becomes an empty disk. The mount stops working.
     pub fn wipe(&self) {
         self.restore(&DiskSnapshot::default());
@@ -459,6 +473,16 @@ impl Disk for Mount {
             }
         }
         outcome
+    }
+
+    fn sync_all_files(&self) -> io::Result<()> {
+        let device = self.device()?;
+        let Folder { names, files, .. } = &device.folder;
+        let is_dirty = |inode| files.get(inode).is_some_and(|file| !file.dirty.is_empty());
+        let dirty = names.iter().filter(|(_, inode)| is_dirty(*inode));
+        let dirty = Vec::from_iter(dirty.map(|(name, _)| name.clone()));
+        drop(device);
+        dirty.iter().try_for_each(|name| self.sync(name))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

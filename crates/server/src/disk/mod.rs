@@ -4,6 +4,7 @@ mod error;
 mod memory;
 mod os;
 mod sharing;
+mod sync_all;
 
 use std::io;
 
@@ -69,6 +70,9 @@ pub trait Disk: Send + Sync + 'static {
     ///
     /// After a failure, what was unsynced may be lost although a later call succeeds.
     fn sync(&self, name: &str) -> io::Result<()>;
+
+    /// As [`Self::sync`], for every file in the folder, also one that another program has written.
+    fn sync_all_files(&self) -> io::Result<()>;
 
     /// Gives a file another name.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;

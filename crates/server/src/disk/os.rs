@@ -34,7 +34,7 @@ use nix::sys::statvfs::fstatvfs;
 use sheaf_core::codec::scramble;
 use sheaf_net::Buffer;
 
-use super::{Disk, Sharing, Space, Stat, if_present};
+use super::{Disk, Sharing, Space, Stat, if_present, sync_all};
 use crate::STAMP;
 use crate::disk_probe::PROBE;
 use crate::format::Kind;
@@ -225,6 +225,10 @@ impl Disk for OsDisk {
         self.fail_on("fault.dead", libc::EIO)?;
         self.fail_on("fault.fsync", libc::EIO)?;
         self.file(name, File::options().write(true))?.sync_data()
+    }
+
+    fn sync_all_files(&self) -> io::Result<()> {
+        sync_all::sync_files_in(self.folder()?)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

@@ -256,6 +256,10 @@ impl Disk for PausingDisk {
         self.disk.sync(name)
     }
 
+    fn sync_all_files(&self) -> io::Result<()> {
+        self.disk.sync_all_files()
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         self.disk.rename(from, to)
     }

@@ -79,3 +79,18 @@ async fn a_life_ends_with_its_disk_and_the_next_claims_only_what_it_has() {
     let confirmed = site.start().await.ask(Confirm(vec![old, new])).await.refused.0;
     assert_eq!(confirmed, [(object(1), ServerError::Missing)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_that_was_copied_without_a_sync_outlives_a_loss_of_power() {
+    for seed in 0..20 {
+        let rig = Rig::new().await;
+        rig.store(0, &[STRIPE; 4]).await;
+        rig.site.disk.move_without_sync();
+        let rig = rig.restart().await;
+        rig.site.disk.crash(seed);
+        let rig = rig.restart().await;
+        for slot in 0..4 {
+            assert_eq!(rig.get(0, slot, STRIPE).await, Ok(()), "seed {seed}");
+        }
+    }
+}

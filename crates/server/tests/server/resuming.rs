@@ -258,3 +258,23 @@ async fn what_is_still_unread_when_an_attempt_ends_is_left_unread() {
         assert_eq!(rig.health().await.damage_found, u64::from(!ends));
     }
 }
+
+/// The first boot is killed within the object's first write. The second takes later stripes under the same name,
+/// and the third seals them.
+#[tokio::test(start_paused = true)]
+async fn a_sealed_object_outlives_a_leftover_of_its_name() {
+    for wait in 0..10 {
+        let rig = Rig::new().await;
+        rig.files.create(&Kind::Open.name(object(0))).unwrap();
+        let rig = rig.restart().await;
+        let boots = written(&rig).await;
+        let rig = rig.restart().await;
+        assert_eq!(rig.ask(Seal(vec![part(&rig, &boots)])).await.0, []);
+        rig.site.host.sleep(seconds(0.1 * f64::from(wait))).await;
+        rig.site.catalog.ledger(&rig.site.host).end_lapsed(object(0).attempt).await.unwrap();
+        rig.site.host.sleep(seconds(5.0)).await;
+        assert_eq!(rig.ask(Confirm(vec![part(&rig, &boots)])).await.refused.0, []);
+        assert_eq!(rig.get(0, 3, STRIPE).await, Ok(()));
+        assert!(!rig.site.disk.names().iter().any(|name| name.ends_with(".left")));
+    }
+}

@@ -184,6 +184,7 @@ impl Disk for WatchedDisk {
         sync(name: &str) -> io::Result<()>;
         rename(from: &str, to: &str) -> io::Result<()>;
         remove(name: &str) -> io::Result<()>;
+        sync_all_files() -> io::Result<()>;
         sync_folder() -> io::Result<()>;
     }
 }
