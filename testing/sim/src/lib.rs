@@ -128,6 +128,8 @@ pub enum Scenario {
     UnevenCrawl,
     /// Disks are full for a few seconds, just after another job has died in its save.
     RoomReturns,
+    /// A save waits for a dead job's room, and has already lost to a rival.
+    RivalAndDeadJob,
     /// Calls of minutes, with idle nodes and no room to spare, each meet one routine fault.
     LongCalls,
     /// As `LongCalls`, where a save has no more time than a restart.
@@ -204,6 +206,8 @@ pub enum Scenario {
     SegmentsCloses,
     /// As `Closes`, with a flat file.
     FlatCloses,
+    /// A flat close waits for a dead member, and then for the room of a dead job.
+    TwoDeadJobs,
     /// As `Closes`, in any kind of store, while a person removes the file or goes back in it.
     RemovedCloses,
     /// A restart is paused as it puts a flat file back, and another job saves meanwhile.
@@ -365,6 +369,7 @@ pub fn simulate(
         | Scenario::PurgedBase => cluster = folder::draw_cluster(&rng, Format::Segments),
         Scenario::Flat
         | Scenario::FlatCloses
+        | Scenario::TwoDeadJobs
         | Scenario::FlatUser
         | Scenario::FlatRace
         | Scenario::Unrecorded
@@ -404,6 +409,7 @@ pub fn simulate(
         Scenario::SlowFirstTry
         | Scenario::DeadAndCrawling
         | Scenario::DeathAtRefusal
+        | Scenario::RivalAndDeadJob
         | Scenario::RoomReturns => cluster = world::plain_cluster(3, 2, 1, 64),
         Scenario::HungAndPaused | Scenario::PausedRefusal => {
             cluster = world::plain_cluster(2, 1, 1, 256)

@@ -18,7 +18,7 @@ use crate::phase::Phase;
 use crate::scripted::{
     crawling, dead_aggregators, disk_losses, inherited_rot, late_retirement, lost_changes,
     lost_rebuild, lost_server, no_catalog, no_quorum, outages, paused_rank, recovery,
-    rolling_restart, silent_node, stalled_jobs, too_few, unverified,
+    rolling_restart, room_returns, silent_node, stalled_jobs, too_few, unverified,
 };
 use crate::times::{FOR_EVER, START_UP};
 use crate::world::{Lustre, Site, Trigger, World};
@@ -73,6 +73,10 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
         return crate::folder::troubled_closes::write_late(&world).await;
     }
     match scenario {
+        Scenario::TwoDeadJobs => {
+            crate::folder::start_folder(&world);
+            return crate::closes::dead_jobs::play(&world, &host).await;
+        }
         Scenario::LateExpiry => return crate::folder::late_expiry::play(&world, &host).await,
         Scenario::StuckTarget | Scenario::StuckLongTasks => {
             let has_long_tasks = scenario == Scenario::StuckLongTasks;
@@ -167,7 +171,8 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         }
         Scenario::ShortStall => return crawling::stall_briefly(world).await,
         Scenario::UnevenCrawl => return crawling::stall_in_turn(world).await,
-        Scenario::RoomReturns => return crate::scripted::room_returns::play(world).await,
+        Scenario::RoomReturns => return room_returns::play(world).await,
+        Scenario::RivalAndDeadJob => return room_returns::lose_to_rival(world).await,
         Scenario::LongCalls | Scenario::TimedLongCalls | Scenario::TightLongCalls => {
             return crate::scripted::long_calls::play(world, scenario).await;
         }

@@ -49,3 +49,8 @@ fn every_injected_bug_is_caught_by_the_promise_that_it_breaks() {
         }
     }
 }
+
+#[test]
+fn a_close_does_not_wait_for_two_dead_jobs_in_turn() {
+    common::holds(sheaf_sim::Scenario::TwoDeadJobs, 200, "close Ok(())");
+}

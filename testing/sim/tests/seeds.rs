@@ -94,6 +94,11 @@ fn a_save_that_waits_for_a_dead_jobs_room_goes_on_when_other_room_comes() {
 }
 
 #[test]
+fn a_save_that_has_lost_to_a_rival_does_not_wait_for_a_dead_jobs_room() {
+    holds(Scenario::RivalAndDeadJob, 50, "status Conflict");
+}
+
+#[test]
 fn every_promise_holds_in_restarts_on_other_grids() {
     let listed = "\
         surveyed, scattered, updates scattered, cleared before scattering, letters relayed, revoked, \

@@ -4,6 +4,7 @@
 //! only such faults happen as may fail no close. The others have all manner of faults. When those have
 //! healed, the last job opens the file again under its old name, and must succeed.
 
+pub mod dead_jobs;
 mod handle;
 mod record;
 mod removals;
