@@ -139,7 +139,7 @@ impl Attempt<'_> {
                 Action::Retry(error) => {
                     if error.status == Status::NoSpace && !self.retry.is_refused() {
                         self.cleanup.start(self.target.clone());
-                        self.cleanup.finished().await;
+                        self.cleanup.finished().await?;
                     }
                     if !std::mem::take(&mut is_failure_noted) || !may_pass(error) {
                         retries.note_or_fail(error.clone())?;

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sheaf_core::plan::Grant;
-use sheaf_core::{AttemptId, Epoch};
+use sheaf_core::{AttemptId, Epoch, SheafError};
 use sheaf_net::JoinHandle;
 use sheaf_store::GivenUp;
 
@@ -109,14 +109,23 @@ impl Cleanup {
     }
 
     /// Waits until space has been freed. Nothing is lost if the future is dropped.
-    pub async fn finished(&mut self) {
+    ///
+    /// # Errors
+    /// If the save has meanwhile lost to a rival.
+    pub async fn finished(&mut self) -> Result<(), SheafError> {
         let Some(running) = &mut self.running else { return pending().await };
-        self.early_ends += u32::from(running.await == Freed::PerhapsEnough);
+        let freed = running.await;
         self.running = None;
+        match freed {
+            Freed::All => {}
+            Freed::PerhapsEnough => self.early_ends += 1,
+            Freed::InVain(conflict) => return Err(conflict),
+        }
         self.runs += 1;
         if std::mem::take(&mut self.has_waste) {
             self.wasteful_runs += 1;
             self.waste_freed_at = self.context.host.now();
         }
+        Ok(())
     }
 }

@@ -441,6 +441,22 @@ impl File {
         self.policy = Some(FilePolicy { format: Format::Segments, keep });
     }
 
+    /// Fails unless the newest checkpoint is still the `base` of a save of this `number`.
+    pub fn check_base(
+        &self,
+        name: &FileName,
+        base: Option<AttemptId>,
+        number: Checkpoint,
+    ) -> Result<(), SheafError> {
+        if self.checkpoints.last().map(|newest| newest.attempt) == base {
+            return Ok(());
+        }
+        Err(Status::Conflict.because(format!(
+            "another job committed to {name}, or `sheaf rm` changed it, while checkpoint {number} \
+             was written"
+        )))
+    }
+
     /// Adds `new` if the newest checkpoint is still `base`, and keeps the last `keep`. After an
     /// error the record must be discarded. `stored_size` measures it as the catalog stores it.
     pub fn commit(
@@ -451,13 +467,7 @@ impl File {
         keep: u32,
         stored_size: fn(&Self) -> usize,
     ) -> Result<(), SheafError> {
-        if self.checkpoints.last().map(|newest| newest.attempt) != base {
-            return Err(Status::Conflict.because(format!(
-                "another job committed to {name}, or `sheaf rm` changed it, while checkpoint {} \
-                 was written",
-                new.number
-            )));
-        }
+        self.check_base(name, base, new.number)?;
         if name.draft_owner().is_some() {
             // A revision may be a copy of a pinned checkpoint's record.
             self.checkpoints.iter_mut().chain([&mut new]).for_each(|revision| revision.pin = None);

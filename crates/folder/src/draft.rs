@@ -390,6 +390,7 @@ impl StoredDraft {
         let mut backoff = Backoff::up_to(timeouts::FOLDER_SWAP_PAUSE);
         let mut signs = Vec::new();
         let mut seen_at = host.now();
+        let mut watch = None;
         while host.now() < seen_at + lease {
             backoff.wait(host).await;
             let record = self.read_again().await?.and_then(|now| now.record.draft);
@@ -403,6 +404,11 @@ impl StoredDraft {
             if latest != signs {
                 signs = latest;
                 seen_at = host.now();
+            } else if host.now() > seen_at + lease / 4 {
+                // It has missed a renewal, so this wait is likely to take the whole lease.
+                let folder = self.folder.clone();
+                let watch_others = async move { folder.watch_others(waiter, lease).await };
+                watch.get_or_insert_with(|| host.task(watch_others));
             }
         }
         Ok(())

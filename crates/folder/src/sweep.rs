@@ -89,6 +89,19 @@ async fn end_silent(drafts: &[StoredDraft], silent: &BTreeSet<RunId>) -> Result<
     Ok(())
 }
 
+/// What other runs have in the folder, besides checkpoints.
+struct OthersWork {
+    saves: Vec<(Work, Ticket)>,
+    drafts: Vec<StoredDraft>,
+}
+
+impl OthersWork {
+    fn runs(&self) -> Vec<RunId> {
+        let of_saves = self.saves.iter().map(|(_, ticket)| ticket.attempt.run);
+        of_saves.chain(self.drafts.iter().flat_map(StoredDraft::runs)).collect()
+    }
+}
+
 /// A run's last signs of life, and for how long it has been watched without a new one.
 #[derive(Clone)]
 pub(super) struct Silence {
@@ -307,9 +320,8 @@ impl Folder {
         self.empty_draft_trash().await
     }
 
-    /// Watches the saves and drafts of other runs than `own`, until each run has shown life or has been silent
-    /// for a `lease`, and aborts the latter. Only time in which the folder answers counts.
-    pub async fn evict_silent(&self, own: RunId, lease: Duration) -> Result<(), SheafError> {
+    /// The saves and the drafts of other runs than `own`.
+    async fn work_of_others(&self, own: RunId) -> Result<OthersWork, SheafError> {
         let saves_in = async |work: Work| {
             let names = match self.list(&work.dir).await {
                 // That file has been closed or moved, which must not keep the room of the others.
@@ -327,9 +339,21 @@ impl Folder {
         let saves = for_all(self.all_work().await?, saves_in).await?.concat();
         let mut drafts = self.all_drafts().await?;
         drafts.retain(|draft| !draft.runs().contains(&own));
-        let of_saves = saves.iter().map(|(_, ticket)| ticket.attempt.run);
-        let runs = Vec::from_iter(of_saves.chain(drafts.iter().flat_map(StoredDraft::runs)));
-        let silent = self.silent_during(runs, lease).await?;
+        Ok(OthersWork { saves, drafts })
+    }
+
+    /// Watches all other runs than `own` that take room, for a call that is waiting out one of them. It may come
+    /// to need their room next, and must not then wait a second `lease`.
+    pub(super) async fn watch_others(&self, own: RunId, lease: Duration) -> Result<(), SheafError> {
+        self.silent_during(self.work_of_others(own).await?.runs(), lease).await.map(drop)
+    }
+
+    /// Watches the saves and drafts of other runs than `own`, until each run has shown life or has been silent
+    /// for a `lease`, and aborts the latter. Only time in which the folder answers counts.
+    pub async fn evict_silent(&self, own: RunId, lease: Duration) -> Result<(), SheafError> {
+        let others = self.work_of_others(own).await?;
+        let silent = self.silent_during(others.runs(), lease).await?;
+        let OthersWork { saves, drafts } = others;
         if silent.is_empty() {
             return Ok(());
         }

@@ -173,7 +173,7 @@ impl Dispatch<'_, '_> {
                 fenced = self.fencer.fenced() => {
                     fenced.into_iter().for_each(|grant| self.schedule.fenced(grant));
                 }
-                () = self.attempt.cleanup.finished() => {}
+                freed = self.attempt.cleanup.finished() => freed?,
                 Some((grant, answer)) = running.next() => {
                     if let (Ok(answer), Some(_)) = (answer, self.withdrawals.remove(&grant.epoch)) {
                         self.answered(grant, answer)?;

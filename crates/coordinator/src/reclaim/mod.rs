@@ -16,12 +16,13 @@ use self::servers::OnServers;
 use crate::Context;
 
 /// How far the making of room has gone.
-#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Freed {
     /// All that this try was to free is free.
     All,
     /// Other room has come, so a dead job's was not waited for.
     PerhapsEnough,
+    /// The save cannot commit, for this reason, so a dead job's room was not waited for.
+    InVain(SheafError),
 }
 
 impl Context {
@@ -120,6 +121,7 @@ impl Context {
                 self.reclaim_all().await?;
             },
             () = self.until_more_room() => return Ok(Freed::PerhapsEnough),
+            conflict = self.until_overtaken(attempt) => return Ok(Freed::InVain(conflict)),
         }
         Ok(Freed::All)
     }

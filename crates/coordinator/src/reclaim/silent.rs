@@ -2,13 +2,15 @@
 //!
 //! What an open attempt has written or holds is not reclaimed, and a job that was killed leaves its
 //! attempt open until the lease lapses. Its restart comes sooner than that. Nobody may end the
-//! attempt early, since its job may only be paused. Room that comes in another way ends the wait.
+//! attempt early, since its job may only be paused. Room that comes in another way ends the wait, and so
+//! does a rival's commit.
 
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use sheaf_core::message::server::MeasureRoom;
-use sheaf_core::{AttemptId, timeouts};
+use sheaf_core::records::Purpose;
+use sheaf_core::{AttemptId, SheafError, timeouts};
 
 use crate::Context;
 
@@ -43,6 +45,25 @@ impl Context {
         }
     }
 
+    /// Ends once our `own` attempt is a save that can no longer commit, and gives the reason.
+    pub(super) async fn until_overtaken(&self, own: AttemptId) -> SheafError {
+        loop {
+            self.host.sleep(timeouts::stuck_attempt_tick(&self.cluster)).await;
+            if let Some(conflict) = self.conflict_of(own).await {
+                return conflict;
+            }
+        }
+    }
+
+    async fn conflict_of(&self, id: AttemptId) -> Option<SheafError> {
+        let open = self.ledger.open_attempts().await.ok()?.into_iter().find(|it| it.id == id)?;
+        let Purpose::Save(number) = open.purpose else { return None };
+        // A save to a draft goes on top of whatever its job has added meanwhile.
+        let file = Some(open.file).filter(|file| file.draft_owner().is_none())?;
+        let base = open.holds.last().map(|base| base.attempt);
+        self.ledger.file(&file).await.ok()?.check_base(&file, base, number).err()
+    }
+
     /// The room of each server in service, in the order of the cluster file.
     async fn rooms(&self) -> Vec<u64> {
         let asked = self.cluster.in_service().map(|it| self.servers.ask(it.id, MeasureRoom));
@@ -62,7 +83,6 @@ mod tests {
     use std::collections::BTreeSet;
     use std::time::Duration;
 
-    use sheaf_core::records::Purpose;
     use sheaf_core::testing::cluster;
     use sheaf_core::{Call, Checkpoint, FileName, RunId};
 
