@@ -91,9 +91,18 @@ fn a_copy_does_not_pass_a_fill_value_off_as_saved_cells() {
     };
     save(&rig, 1, -9).unwrap();
     succeeds(&mut rig.launched(2, &format!("copy f --to {}", path_of(&archive))));
-    mentions(&refused(save(&archive, 2, -5), sheaf::Status::Invalid), &["_FillValue", "a copy"]);
-    save(&archive, 2, -9).unwrap();
     succeeds(&mut rig.sheaf(&format!("diff f f --other {}", path_of(&archive))));
+    save(&rig, 2, -5).unwrap();
+    save(&archive, 2, -5).unwrap();
+    succeeds(&mut rig.sheaf(&format!("diff f f --other {}", path_of(&archive))));
+
+    // A flat file has the value among its bytes.
+    let flat = Rig::folder_keeping(Format::Flat, 2);
+    let mut copy = rig.sheaf(&format!("copy f --to {}", path_of(&flat)));
+    succeeds(copy.env("SHEAF_FORMAT", "flat"));
+    mentions(&refused(save(&flat, 3, -9), sheaf::Status::Invalid), &["_FillValue", "a copy"]);
+    save(&flat, 3, -5).unwrap();
+    succeeds(&mut rig.sheaf(&format!("diff f f --other {}", path_of(&flat))));
 }
 
 #[test]

@@ -116,6 +116,9 @@ pub fn publish(mut image: Replacement, arrays: &Contents) -> Result<()> {
     let list = draft(&write_array_list(arrays)).with_context(cannot_write)?;
 
     unfinished.publish(&turn)?;
+    let published = image.file().try_clone()?;
     image.publish(&turn)?;
+    // The image may have caught up with a change of rights.
+    sheaf_fs::pass_on_rights(&published, list.file())?;
     list.publish(&turn)
 }

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use sheaf::{CallArguments, Location};
-use sheaf_core::arrays::Contents;
 use sheaf_core::expiry::Pin;
 use sheaf_core::{ByteRange, FileName};
 use sheaf_local::CommandClient;
@@ -13,7 +12,7 @@ use sheaf_local::options::connect_to;
 
 use crate::export::Copied;
 use crate::files::file_name;
-use crate::shared::{Crew, Feed, Named, PieceList, SharedOptions, Source};
+use crate::shared::{Crew, Feed, Named, PieceList, SharedOptions, Source, Subject};
 
 /// Copy a checkpoint to another folder or cluster, and pin it there
 ///
@@ -44,7 +43,8 @@ impl Args {
         let cannot_copy = || format!("cannot copy to {}", self.to.display());
         let target = connect_to(&self.to).with_context(cannot_copy)?;
         let named = Named::new(self.file.clone(), self.checkpoint);
-        self.shared.crew.run(pinning_all(target.site.location()), None, |crew| {
+        let subject = Subject::of([&client, &target]);
+        self.shared.crew.run(pinning_all(target.site.location()), subject, None, |crew| {
             Source::with(crew, [(&client, &named)], |crew, [source]| {
                 let copied = copy(crew, source, &target).with_context(cannot_copy)?;
                 let text =
@@ -73,19 +73,19 @@ fn copy<'a>(crew: &mut Crew, source: &'a Source, target: &CommandClient) -> Resu
         let (mut pieces, mut from) = (PieceList::default(), share.start);
         while from < share.end {
             progress.check()?;
-            let (until, ranges) = source.list(ByteRange::new(from, share.end))?;
+            let (until, ranges) = source.list_stored(ByteRange::new(from, share.end))?;
             ranges.into_iter().for_each(|range| pieces.push(range));
             from = until;
         }
         Ok(pieces)
     })?;
-    let cells = &crew.work("Copying", |_| source.cells_of_a_copy())?;
-    let arguments = match &source.arrays {
-        none if *none == Contents::default() => {
-            CallArguments::Save { file, number, size, inherit: false }
-        }
-        arrays => CallArguments::CopyArrays { file, number, arrays, cells },
-    };
+    let mut cells = crew.work("Copying", |_| source.cells_of_a_copy())?;
+    let arrays = &source.arrays;
+    let ranges = Vec::from_iter(arrays.iter().map(|(array, at)| ByteRange::at(at, array.bytes())));
+    let mut savers = Vec::from_iter(ranges.iter().map(|it| pieces.may_save_gap_in(*it).into()));
+    crew.add_up(&mut savers)?;
+    cells.note_stored_holes(ranges.into_iter().zip(savers).filter(|it| it.1 > 0).map(|it| it.0));
+    let arguments = CallArguments::CopyArrays { file, number, arrays, size, cells: &cells };
     let report =
         Feed::save(crew, "Copying", arguments, pieces, |wanted, into| source.read(wanted, into))?;
     // Nobody may go back past an archived checkpoint.

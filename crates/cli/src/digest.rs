@@ -3,7 +3,6 @@
 //! Users keep digests for years, so their definition in docs/comparing.md must never change.
 
 use std::fmt;
-use std::path::Path;
 
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -57,7 +56,7 @@ impl fmt::Display for Digests<'_> {
 impl Args {
     pub fn run(self) -> Result<()> {
         let client = self.shared.location.connect()?;
-        self.shared.read([(&client, &self.file)], Some(Path::new(".")), |crew, [source]| {
+        self.shared.read([(&client, &self.file)], None, |crew, [source]| {
             let arrays = digest(crew, source)?;
             let digests = Digests { file: &source.file, checkpoint: source.kept.number, arrays };
             crew.print(&self.shared.output, &digests, &digests)

@@ -83,7 +83,7 @@ impl Args {
         let client = self.shared.location.connect()?;
         let named = Named::new(self.file.clone(), self.checkpoint);
         let out = std::path::absolute(&self.out)?;
-        self.shared.read([(&client, &named)], out.parent(), |crew, [source]| {
+        self.shared.read([(&client, &named)], Some(&out), |crew, [source]| {
             let exported = self.export(crew, source, &client.site.path);
             let copied =
                 exported.with_context(|| format!("cannot export to {}", self.out.display()))?;

@@ -52,6 +52,7 @@ impl ListArgs {
                 let name = client.stored_name(name)?;
                 let file = client.runtime.block_on(client.store.file_to_read(&name))?;
                 ensure!(file.highest_number() > Checkpoint(0), "there is no file {name}");
+                file.checkpoints.last().inspect(|it| show::remark_on_origin(&client, &name, it));
                 [(name, file)].into()
             }
             None => client.runtime.block_on(client.store.files())?,

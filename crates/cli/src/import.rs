@@ -18,7 +18,7 @@ use sheaf_netcdf::{Import, MAGIC_BYTES, is_netcdf};
 
 use crate::export::Copied;
 use crate::format::{Format, Without};
-use crate::shared::{Feed, PieceList, SharedOptions};
+use crate::shared::{Feed, PieceList, SharedOptions, Subject};
 use crate::{array_list, show};
 
 /// Save a netCDF file, or an ordinary one, as a checkpoint
@@ -85,7 +85,8 @@ impl Args {
         let adopts =
             stamp_among(stamps.into_iter().flatten(), &target).filter(|_| !self.converts());
         let location = client.site.location().with_options(|options| options.adopts = adopts);
-        self.shared.crew.run(location, None, |crew| {
+        let subject = Subject::of([&client]).and_file(input)?;
+        self.shared.crew.run(location, subject, None, |crew| {
             let opened = opened?;
             let (number, version) = crew.lead("Importing", || {
                 let next = || client.file(&name).map(|it| it.highest_number().0.saturating_add(1));

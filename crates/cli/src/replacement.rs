@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::stat::Mode;
-use sheaf_fs::pass_on_rights;
+use sheaf_fs::{Heir, if_present, pass_on_rights};
 use tempfile::NamedTempFile;
 
 use crate::export_signals;
@@ -19,6 +19,8 @@ pub struct Replacement {
     path: PathBuf,
     /// The file that it replaces, before its rights were passed on. If open, that would keep its room.
     old: Option<Metadata>,
+    /// Holds that file from the last look at its rights until it has been replaced.
+    heir: Option<Heir>,
 }
 
 impl Replacement {
@@ -62,9 +64,13 @@ impl Replacement {
         // A stranger's file may have got the number of its inode.
         let identity = |it: &Metadata| (it.dev(), it.ino(), it.created().map_err(|_| it.uid()));
         let state = |it: &Metadata| (it.mode(), it.uid(), it.gid(), it.ctime(), it.ctime_nsec());
-        if now.is_file() && identity(&now) == identity(&before) && state(&now) != state(&before) {
+        if !now.is_file() || identity(&now) != identity(&before) {
+            return Ok(());
+        }
+        if state(&now) != state(&before) {
             pass_on_rights(&old, self.file())?;
         }
+        self.heir = Some(Heir::between(old, self.file().try_clone()?)?);
         Ok(())
     }
 
@@ -86,7 +92,7 @@ impl Replacement {
         if let Some(model) = model {
             pass_on_rights(model, draft.as_file())?;
         }
-        Ok(Self { draft, path, old: None })
+        Ok(Self { draft, path, old: None, heir: None })
     }
 
     pub fn file(&self) -> &File {
@@ -106,7 +112,10 @@ impl Replacement {
     /// Gives it its name, durably.
     pub fn publish(self, turn: &Turn) -> Result<()> {
         self.file().sync_all()?;
-        turn.rename(self.draft, &self.path)
+        turn.rename(self.draft, &self.path)?;
+        // The old file's rights may have changed just before the rename.
+        if_present(self.heir.map_or(Ok(true), |heir| heir.catch_up()))?;
+        Ok(())
     }
 }
 

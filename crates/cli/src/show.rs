@@ -7,12 +7,29 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use comfy_table::Table;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use sheaf::Location;
+use sheaf_core::FileName;
+use sheaf_core::records::KeptCheckpoint;
+use sheaf_fs::within_from;
+use sheaf_local::CommandClient;
 
 pub use indicatif::DecimalBytes as Size;
 
 /// Prints a line, and unlike `println!` does not panic if nobody is reading.
 pub fn line(text: impl Display) -> Result<()> {
     Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+/// Says so if a checkpoint of `file` that a command has `found` is not the store's own.
+pub fn remark_on_origin(client: &CommandClient, file: &FileName, found: &KeptCheckpoint) {
+    if let Location::Folder(store, _, Some(from)) = client.site.location()
+        && within_from(&found.root.dir).is_some()
+    {
+        let (store, from) = (store.display(), from.display());
+        remark(format_args!(
+            "{store} has no checkpoint of {file}, so this reads SHEAF_FROM, {from}"
+        ));
+    }
 }
 
 /// Prints a line on standard error, and unlike `eprintln!` does not panic if nobody is reading.

@@ -10,7 +10,7 @@ use sheaf_core::{FileName, Status};
 use sheaf_local::CommandClient;
 
 use crate::files::file_name;
-use crate::shared::{Crew, SharedOptions, needs_written_hold};
+use crate::shared::{Crew, SharedOptions, Subject, needs_written_hold};
 use crate::show::{self, Size};
 
 /// How often ranks start again, if saves or repairs have made them verify different things.
@@ -34,7 +34,8 @@ impl Verify {
     pub fn run(mut self) -> Result<()> {
         let client = self.shared.location.connect()?;
         self.file = client.stored_name(&self.file)?;
-        self.shared.crew.run(client.site.location(), Some(Path::new(".")), |crew| {
+        let subject = Subject::of([&client]);
+        self.shared.crew.run(client.site.location(), subject, Some(Path::new(".")), |crew| {
             for _ in 0..TRIES {
                 if let Some(verdicts) = self.verify(crew, &client)? {
                     return self.judge(crew, &verdicts);
@@ -51,6 +52,7 @@ impl Verify {
             // Whatever is wrong with the file, verifying it says.
             let file =
                 site.cluster.folder.and_then(|_| client.file(&self.file).ok()).unwrap_or_default();
+            file.checkpoints.last().inspect(|it| show::remark_on_origin(client, &self.file, it));
             let long = file.checkpoints.iter().filter(|kept| needs_written_hold(kept, ranks));
             Ok(Vec::from_iter(long.filter_map(|kept| runtime.block_on(store.hold_in_folder(kept)))))
         })?;

@@ -280,15 +280,20 @@ impl<'a> RunningCall<'a> {
         base: Option<&KeptCheckpoint>,
     ) -> Result<Root, SheafError> {
         let old = match base {
-            Some(base) => self.attempt.manifest(&base.root).await?,
-            None => Manifest::default(),
+            Some(base) => Some(self.attempt.manifest(&base.root).await?),
+            None => None,
         };
-        let is_flat = self.attempt.copies_inherited.is_some();
-        let (old, cells) = unheld.inherited(old, (summary.bytes, size), is_flat)?;
+        let is_flat = self.attempt.format() == Format::Flat;
+        let (mut old, cells) = unheld.inherited(old, (summary.bytes, size), is_flat)?;
         let SavePlan { tasks, old, compactions, fingerprint } = match self.attempt.copies_inherited
         {
             None => self.planner().save(summary.sketch, size, old, self.fingerprints.checked).await,
-            Some(stripe) => self.planner().save_flat(summary.sketch, size, old, stripe).await,
+            Some(stripe) => {
+                // In segments only the layers are copied, and the fills stay fills.
+                let fills = if is_flat { Vec::new() } else { std::mem::take(&mut old.fills) };
+                let plan = self.planner().save_flat(summary.sketch, size, old, stripe).await;
+                SavePlan { old: Manifest { fills, ..plan.old }, ..plan }
+            }
         };
         let ahead = self.attempt.context.backend.while_writing(self.attempt.id, &old);
         let (done, ()) = try_join(self.transfer(&tasks, Moves::All), ahead.map(Ok)).await?;

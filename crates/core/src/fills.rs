@@ -61,18 +61,59 @@ impl Fill {
 /// Layers alone cannot show that: an import stores no holes, and a flat save stores its fills as bytes.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CellHistory {
+    /// Whether it says so, if no range is `held`. Builds before 0.3 stored no history.
+    pub holds_nothing: bool,
     /// The ranges in which some save is known to have held every cell. They are sorted and disjoint.
     #[serde(deserialize_with = "at_most::<MAX_FILLS, _, _>")]
     pub held: Vec<ByteRange>,
-    /// The fills that a flat save may have copied into the layers, each for a whole array, in order.
+    /// The fills that a flat save or a copy may have put into the layers, each for a whole array, in order.
     #[serde(deserialize_with = "at_most::<MAX_FILLS, _, _>")]
     pub painted: Vec<Fill>,
 }
 
 impl CellHistory {
+    /// The history with these lists.
+    pub fn new(held: Vec<ByteRange>, painted: Vec<Fill>) -> Self {
+        Self { holds_nothing: held.is_empty(), held, painted }
+    }
+
+    /// Notes that these sorted `fills` have been stored as bytes, wherever a cell may be unheld.
+    pub fn note_painted(&mut self, fills: &[Fill]) {
+        let painted = Vec::from_iter(self.painted.iter().map(|fill| fill.range));
+        self.painted.extend(without(&without(fills, &self.held), &painted));
+        self.painted.sort_unstable_by_key(|fill| fill.range);
+    }
+
     /// Whether its lists are in order, and its fills are sound.
     pub fn is_sound(&self) -> bool {
         self.held.is_sorted_by(|a, b| a.end <= b.start) && are_sound(&self.painted)
+    }
+}
+
+/// What a copy of an image takes over, besides the bytes of its layers.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CopiedCells {
+    /// The image's fills.
+    #[serde(deserialize_with = "at_most::<MAX_FILLS, _, _>")]
+    pub fills: Vec<Fill>,
+    /// Its history.
+    pub history: CellHistory,
+}
+
+impl CopiedCells {
+    /// Notes that the copy has stored some holes of each of these sorted `arrays`, as they read.
+    pub fn note_stored_holes(&mut self, arrays: impl Iterator<Item = ByteRange>) {
+        let as_read = |range| {
+            let fill = meeting(&self.fills, range).first();
+            Fill { range, pattern: fill.map_or(vec![0], |fill| fill.pattern.clone()) }
+        };
+        let painted = Vec::from_iter(arrays.map(as_read));
+        self.history.note_painted(&painted);
+    }
+
+    /// Whether its lists are in order, and its fills are sound.
+    pub fn is_sound(&self) -> bool {
+        are_sound(&self.fills) && self.history.is_sound()
     }
 }
 

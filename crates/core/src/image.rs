@@ -343,6 +343,15 @@ impl Manifest {
             && self.cells.is_sound()
     }
 
+    /// The history of its cells, if the image has this `size`. One that has stored none holds all its cells, since
+    /// that is how the build that saved it read them.
+    pub fn history(&self, size: u64) -> CellHistory {
+        match self.cells == CellHistory::default() && self.fills.is_empty() && size > 0 {
+            true => CellHistory::new(vec![ByteRange::new(0, size)], Vec::new()),
+            false => CellHistory::new(self.cells.held.clone(), self.cells.painted.clone()),
+        }
+    }
+
     /// Whether any of its entries is encoded.
     pub fn has_encoded_entries(&self) -> bool {
         self.named().any(|segment| segment.shrinkage > 0)

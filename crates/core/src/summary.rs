@@ -32,7 +32,7 @@ pub enum Intent {
         /// The arrays that it consists of. They inherit only from a checkpoint of the same arrays.
         arrays: Contents,
         /// What earlier saves have done about their cells, if it is the copy of a checkpoint.
-        copied: Option<Box<crate::fills::CellHistory>>,
+        copied: Option<Box<crate::fills::CopiedCells>>,
     },
     /// Save a checkpoint of the arrays in the summary's inventory.
     SaveArrays {

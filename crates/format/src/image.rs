@@ -34,6 +34,8 @@ pub struct ManifestSchema {
     /// A list of [`FillSchema`], in file order.
     #[prost(bytes = "bytes", tag = 4)]
     painted: Bytes,
+    #[prost(bool, tag = 5)]
+    holds_nothing: bool,
 }
 
 #[derive(Message)]
@@ -84,6 +86,7 @@ impl Stored for Manifest {
             fills: encode_list(self.fills.iter().map(fill)).into(),
             held: encode_list(self.cells.held.iter().copied().map(RangeSchema::from)),
             painted: encode_list(self.cells.painted.iter().map(fill)).into(),
+            holds_nothing: self.cells.holds_nothing,
         }
     }
 
@@ -99,6 +102,7 @@ impl Stored for Manifest {
             layers: decode_list_from(manifest.layers, MAX_LAYERS, layer)?,
             fills: decode_list_from(manifest.fills, MAX_FILLS, fill)?,
             cells: CellHistory {
+                holds_nothing: manifest.holds_nothing,
                 held: decode_list(&manifest.held, MAX_FILLS, |it: RangeSchema| it.try_into())?,
                 painted: decode_list_from(manifest.painted, MAX_FILLS, fill)?,
             },

@@ -30,6 +30,7 @@ pub use names::client_cache::{find_lost_names, is_coherent, is_on_local_disk};
 pub use names::dir_sync::sync_dir;
 pub use names::marks::stamp_of;
 pub use names::{FileKind, Names};
+pub use rights::heir::Heir;
 pub use rights::privacy::pass_on_rights;
 pub use rights::private_dir::make_private_dir;
 pub use rights::unmapped::is_own_path;

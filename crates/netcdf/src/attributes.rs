@@ -53,17 +53,6 @@ pub fn to_netcdf(
     Ok(converted)
 }
 
-/// Whether two values of the attribute of this `name` mean the same, for an array of such an `element`.
-/// A fill value of 1e20 for `float32` comes back from a file as the nearest such number.
-pub fn stands_for_the_same(name: &str, element: Option<Element>, a: &Value, b: &Value) -> bool {
-    let cells = |value| match element? {
-        element if name == FILL_VALUE => cell_of(element, value),
-        element if LIKE_CELLS.contains(&name) => as_cells(element, value),
-        _ => None,
-    };
-    a == b || cells(a).is_some() && cells(a) == cells(b)
-}
-
 /// Each number of `value` as such an `element`, if that can hold them all.
 fn as_cells(element: Element, value: &Value) -> Option<Vec<u8>> {
     let each: Vec<Value> = match value {

@@ -14,7 +14,6 @@ mod slabs;
 #[cfg(test)]
 mod tests;
 
-pub use attributes::stands_for_the_same;
 pub use dataset::LeftOut;
 pub use export::Export;
 pub use import::{Import, MAGIC_BYTES, is_netcdf};

@@ -59,8 +59,10 @@ pub enum CallArguments<'a> {
         number: Checkpoint,
         /// The arrays.
         arrays: &'a Contents,
-        /// Which of their cells no save has held.
-        cells: &'a sheaf_core::fills::CellHistory,
+        /// The size of the image, which need have no arrays.
+        size: u64,
+        /// What it has where no save has held a cell.
+        cells: &'a sheaf_core::fills::CopiedCells,
     },
     /// Find a checkpoint, and read none of it.
     Find {
@@ -135,10 +137,10 @@ impl CallArguments<'_> {
                 arrays: arrays.clone(),
                 copied: None,
             }),
-            Self::CopyArrays { file, number, arrays, cells } => Ok(Intent::Save {
+            Self::CopyArrays { file, number, arrays, size, cells } => Ok(Intent::Save {
                 file: FileName::new(file)?,
                 number,
-                size: arrays.file_size(),
+                size,
                 inherit: false,
                 arrays: arrays.clone(),
                 copied: Some(Box::new(cells.clone())),

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
-use sheaf_core::arrays::{Array, Attributes, Element, Value};
-use sheaf_netcdf::stands_for_the_same;
+use sheaf_core::arrays::{Array, Attributes, Element, Value, cell_of};
 
 use crate::cells::{arrays_of, bytes_as_array};
 use crate::shared::Source;
@@ -44,6 +43,13 @@ fn by_name<K: Ord, T>(sides: [impl IntoIterator<Item = (K, T)>; 2]) -> BTreeMap<
     both
 }
 
+/// Attributes are compared as they are stored. But a fill value is one of its array's cells, so 1e20 for `float32`
+/// is the nearest such number.
+fn is_same_attribute(name: &str, element: Option<Element>, a: &Value, b: &Value) -> bool {
+    let cell = |value| cell_of(element.filter(|_| name == "_FillValue")?, value);
+    a == b || cell(a).is_some() && cell(a) == cell(b)
+}
+
 impl Pairing {
     pub fn of(sources: [&Source; 2], with_attributes: bool) -> Self {
         let mut pairing = Self::default();
@@ -61,15 +67,16 @@ impl Pairing {
             match sides {
                 [Some((array, first)), Some((other, second))] if array.is_laid_out_like(&other) => {
                     let own = metadata.map(|it| it.array(&name));
-                    let dimensions = own.map(|it| it.dimensions.join(", "));
+                    let dimensions = own.map(|it| &it.dimensions);
                     // An axis without a name is as good as any.
                     if with_attributes
                         && dimensions[0] != dimensions[1]
-                        && !dimensions.contains(&String::new())
+                        && dimensions.iter().all(|names| !names.is_empty())
                     {
                         pairing.note(
                             &name,
-                            dimensions.map(|it| Some(format!("the dimensions ({it})"))),
+                            dimensions
+                                .map(|it| Some(format!("the dimensions ({})", it.join(", ")))),
                         );
                     }
                     if with_attributes {
@@ -108,7 +115,7 @@ impl Pairing {
     ) {
         for (name, values) in by_name(sides.map(Attributes::iter)) {
             let are_alike =
-                |[a, b]: [Option<&Value>; 2]| Some(stands_for_the_same(name, element, a?, b?));
+                |[a, b]: [Option<&Value>; 2]| Some(is_same_attribute(name, element, a?, b?));
             if are_alike(values) != Some(true) {
                 self.note(&format!("{owner}:{name}"), values);
             }

@@ -4,7 +4,7 @@ mod cells;
 mod lists;
 
 use std::fmt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Result;
 use serde::Serialize;
@@ -88,7 +88,7 @@ impl Args {
         let client = self.shared.location.connect()?;
         let other = self.other.as_deref().map(connect_to).transpose()?;
         let named = [(&client, &self.first), (other.as_ref().unwrap_or(&client), &self.second)];
-        self.shared.read(named, Some(Path::new(".")), |crew, sources| {
+        self.shared.read(named, None, |crew, sources| {
             let sources = sources.each_ref();
             let Pairing { pairs, mismatches } = Pairing::of(sources, !self.ignore_attributes);
             let arrays = cells::compare(crew, sources, &pairs)?;

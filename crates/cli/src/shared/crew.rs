@@ -18,7 +18,7 @@ use sheaf_core::codec::{decode, encode};
 use sheaf_core::digest::Digest;
 use sheaf_core::tree::Tally;
 use sheaf_core::{ByteRange, Rank, SheafError, Status};
-use sheaf_local::fresh_job_name;
+use sheaf_local::{CommandClient, fresh_job_name};
 use sheaf_net::ExtraBuffers;
 use sheaf_net::os::variables::{self, environment};
 
@@ -70,19 +70,40 @@ pub struct Crew {
     is_lost: bool,
 }
 
+/// The stores and the files that a command works on. The same words may name others in another directory or
+/// environment.
+#[derive(Hash)]
+pub struct Subject(Vec<Option<PathBuf>>);
+
+impl Subject {
+    pub fn of<'a>(clients: impl IntoIterator<Item = &'a CommandClient>) -> Self {
+        let paths = |client: &CommandClient| match client.site.location() {
+            Location::Folder(dir, _, from) => [Some(dir), from],
+            Location::Cluster(file, ..) => [Some(file), None],
+        };
+        Self(clients.into_iter().flat_map(paths).collect())
+    }
+
+    pub fn and_file(mut self, path: &Path) -> Result<Self> {
+        self.0.push(Some(std::path::absolute(path)?));
+        Ok(self)
+    }
+}
+
 impl CrewOption {
     /// Has the ranks meet at `location`, and each do the `work`. If they only read there and cannot write, they
     /// meet in the directory `elsewhere`.
     pub fn run<T>(
         &self,
         location: Location,
+        subject: Subject,
         elsewhere: Option<&Path>,
         work: impl FnOnce(&mut Crew) -> Result<T>,
     ) -> Result<T> {
         let advice = "the ranks of a launch share one command, unless it has --alone";
         let crew = Crew::of(self.settings(location.clone()), elsewhere).context(advice)?;
         let alone = || Crew::of(alone_at(location), None);
-        crew.if_agreed()?.map_or_else(alone, Ok)?.carry_out(work)
+        crew.if_agreed(&subject)?.map_or_else(alone, Ok)?.carry_out(work)
     }
 
     /// Who this rank is, in a job at `location`.
@@ -145,9 +166,10 @@ impl Crew {
         Ok(())
     }
 
-    /// Ranks whose arguments differ have a command each, and share nothing.
-    fn if_agreed(mut self) -> Result<Option<Self>> {
-        let own = u64::from_le_bytes(Digest::of_items(std::env::args_os().skip(1)).short());
+    /// Ranks whose arguments differ, or name other things, have a command each, and share nothing.
+    fn if_agreed(mut self, subject: &Subject) -> Result<Option<Self>> {
+        let arguments = Vec::from_iter(std::env::args_os().skip(1));
+        let own = u64::from_le_bytes(Digest::of_items([(arguments, subject)]).short());
         let ends = self.least(&[Some((own, own)), Some((!own, own))])?;
         match ends.iter().flatten().all(|(_, found)| *found == own) {
             true => Ok(Some(self)),

@@ -30,13 +30,24 @@ const SHOW_EVERY: Duration = Duration::from_millis(250);
 pub struct PieceList {
     ranges: Vec<ByteRange>,
     least_gap: u64,
+    /// From the first gap that is saved to the last.
+    saved_gaps: Option<ByteRange>,
 }
 
 impl PieceList {
+    /// Whether a gap that is saved may lie in `range`.
+    pub fn may_save_gap_in(&self, range: ByteRange) -> bool {
+        self.saved_gaps.is_some_and(|gaps| gaps.intersect(range).is_some())
+    }
+
     /// Adds a `range` that comes after all so far.
     pub fn push(&mut self, range: ByteRange) {
-        let join = |next: ByteRange, last: &mut ByteRange, least_gap| {
+        let mut join = |next: ByteRange, last: &mut ByteRange, least_gap| {
             let is_near = next.start <= last.end + least_gap;
+            if is_near && next.start > last.end {
+                let gap = ByteRange::new(last.end, next.start);
+                self.saved_gaps = Some(self.saved_gaps.map_or(gap, |gaps| gaps.cover(gap)));
+            }
             last.end = if is_near { next.end } else { last.end };
             is_near
         };

@@ -14,7 +14,7 @@ mod progress;
 mod scan;
 mod source;
 
-pub use crew::{Crew, CrewOption, Reported};
+pub use crew::{Crew, CrewOption, Reported, Subject};
 pub use feed::{Feed, PieceList};
 pub use options::SharedOptions;
 pub use scan::{BLOCK, Part, Region, scan};

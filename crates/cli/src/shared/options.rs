@@ -6,7 +6,7 @@ use anyhow::Result;
 use sheaf_local::CommandClient;
 use sheaf_local::options::LocationOption;
 
-use super::{Crew, CrewOption, Named, Source};
+use super::{Crew, CrewOption, Named, Source, Subject};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -20,14 +20,20 @@ pub struct SharedOptions {
 }
 
 impl SharedOptions {
-    /// Has the ranks meet in the first store, or else `elsewhere`, and all `read` the `named` checkpoints.
+    /// Has all ranks `read` the `named` checkpoints, perhaps to write the file `out`. They meet in the first store,
+    /// or else beside that file or in the working directory.
     pub fn read<'a, T, const N: usize>(
         &self,
         named: [(&'a CommandClient, &Named); N],
-        elsewhere: Option<&Path>,
+        out: Option<&Path>,
         read: impl FnMut(&mut Crew, &[Source<'a>; N]) -> Result<T>,
     ) -> Result<T> {
         let location = named[0].0.site.location();
-        self.crew.run(location, elsewhere, |crew| Source::with(crew, named, read))
+        let subject = Subject::of(named.map(|(client, _)| client));
+        let (subject, elsewhere) = match out {
+            Some(out) => (subject.and_file(out)?, out.parent()),
+            None => (subject, Some(Path::new("."))),
+        };
+        self.crew.run(location, subject, elsewhere, |crew| Source::with(crew, named, read))
     }
 }

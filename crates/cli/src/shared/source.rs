@@ -13,6 +13,7 @@ use sheaf_local::CommandClient;
 use sheaf_net::{Budget, Step};
 
 use super::Crew;
+use crate::show;
 
 /// How often to start again with the newest checkpoint, if it has gone in spite of its hold.
 const TRIES: u32 = 4;
@@ -107,6 +108,7 @@ impl<'a> Source<'a> {
                 true => runtime.block_on(store.open_for_long(&file, wanted)),
                 false => runtime.block_on(store.open(&file, wanted)),
             }?;
+            show::remark_on_origin(client, &file, &found);
             Ok(Self::new(client, open))
         })?;
         let ticket = crew.lead("Opening", || Ok(held.as_ref().map(|held| held.open.ticket())))?;
@@ -123,7 +125,7 @@ impl<'a> Source<'a> {
     }
 
     /// See [`OpenCheckpoint::cells_of_a_copy`].
-    pub fn cells_of_a_copy(&self) -> Result<sheaf_core::fills::CellHistory> {
+    pub fn cells_of_a_copy(&self) -> Result<sheaf_core::fills::CopiedCells> {
         self.explained(self.client.runtime.block_on(self.open.cells_of_a_copy()))
     }
 
@@ -143,12 +145,25 @@ impl<'a> Source<'a> {
 
     /// Some of the first ranges within `range` that hold data, after the offset up to which there are no others.
     pub fn list(&self, range: ByteRange) -> Result<(u64, Vec<ByteRange>)> {
+        self.unless_dense(range, self.open.list(range, LISTED))
+    }
+
+    /// As [`Self::list`], without the cells that have only their fill value.
+    pub fn list_stored(&self, range: ByteRange) -> Result<(u64, Vec<ByteRange>)> {
+        self.unless_dense(range, self.open.list_stored(range, LISTED))
+    }
+
+    fn unless_dense(
+        &self,
+        range: ByteRange,
+        list: impl Future<Output = Result<(u64, Vec<ByteRange>), SheafError>>,
+    ) -> Result<(u64, Vec<ByteRange>)> {
         let KeptCheckpoint { declared, size, lineage, .. } = &self.kept;
         // The pieces of one save never overlap. The writes to a draft may.
         if declared == size && lineage.is_none() {
             return Ok((range.end, vec![range]));
         }
-        self.explained(self.client.runtime.block_on(self.open.list(range, LISTED)))
+        self.explained(self.client.runtime.block_on(list))
     }
 
     /// A hold lapses if the command is suspended, and a checkpoint that has gone meanwhile then seems damaged.

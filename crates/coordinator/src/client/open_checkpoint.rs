@@ -11,7 +11,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use sheaf_core::arrays::Contents;
 use sheaf_core::extents::Extents;
-use sheaf_core::fills::{self, CellHistory};
+use sheaf_core::fills::CopiedCells;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::retry::may_pass;
 use sheaf_core::{AttemptId, ByteRange, Checkpoint, FileName, SheafError, Status, timeouts};
@@ -233,14 +233,6 @@ impl HeldCheckpoint {
         self.image().await?.read(wanted, into, memory).await
     }
 
-    async fn list(
-        &self,
-        range: ByteRange,
-        limit: usize,
-    ) -> Result<(u64, Vec<ByteRange>), SheafError> {
-        self.image().await?.list_all(range, limit).await
-    }
-
     /// What to report of an `error` in reading it.
     async fn explain(&self, error: SheafError) -> SheafError {
         let context = &self.client.context;
@@ -390,46 +382,47 @@ impl OpenCheckpoint {
         range: ByteRange,
         limit: usize,
     ) -> Result<(u64, Vec<ByteRange>), SheafError> {
-        let client = self.held().client.clone();
-        let mut retries = retries(&client.context);
-        loop {
-            let held = self.held();
-            match held.list(range, limit).await {
-                Ok(listed) => return Ok(listed),
-                Err(error) => self.prepare_retry(&held, error, &mut retries).await?,
-            }
-        }
+        self.retrying(|held| async move { held.image().await?.list_all(range, limit).await }).await
+    }
+
+    /// As [`Self::list`], without the cells that have only their fill value.
+    pub async fn list_stored(
+        &self,
+        range: ByteRange,
+        limit: usize,
+    ) -> Result<(u64, Vec<ByteRange>), SheafError> {
+        self.retrying(|held| async move { held.image().await?.list_stored(range, limit).await })
+            .await
     }
 
     /// The checkpoint's arrays and attributes.
     pub async fn arrays(&self) -> Result<Contents, SheafError> {
+        self.retrying(|held| async move { held.reader.arrays(&held.checkpoint).await }).await
+    }
+
+    /// What a copy takes over, besides the bytes of [`Self::list_stored`].
+    pub async fn cells_of_a_copy(&self) -> Result<CopiedCells, SheafError> {
+        let manifest = |held: Arc<HeldCheckpoint>| async move {
+            held.reader.manifest(&held.checkpoint.root).await
+        };
+        let manifest = self.retrying(manifest).await?;
+        Ok(CopiedCells { history: manifest.history(self.record().size), fills: manifest.fills })
+    }
+
+    /// Has `read` read the checkpoint as it is stored now, for as long as another try may succeed.
+    async fn retrying<T, F: Future<Output = Result<T, SheafError>>>(
+        &self,
+        read: impl Fn(Arc<HeldCheckpoint>) -> F,
+    ) -> Result<T, SheafError> {
         let client = self.held().client.clone();
         let mut retries = retries(&client.context);
         loop {
             let held = self.held();
-            match held.reader.arrays(&held.checkpoint).await {
-                Ok(arrays) => return Ok(arrays),
+            match read(held.clone()).await {
+                Ok(found) => return Ok(found),
                 Err(error) => self.prepare_retry(&held, error, &mut retries).await?,
             }
         }
-    }
-
-    /// The history of cells that a copy has, which stores the fills as bytes.
-    pub async fn cells_of_a_copy(&self) -> Result<CellHistory, SheafError> {
-        let client = self.held().client.clone();
-        let mut retries = retries(&client.context);
-        let manifest = loop {
-            let held = self.held();
-            match held.reader.manifest(&held.checkpoint.root).await {
-                Ok(manifest) => break manifest,
-                Err(error) => self.prepare_retry(&held, error, &mut retries).await?,
-            }
-        };
-        let mut cells = manifest.cells.clone();
-        let painted = Vec::from_iter(cells.painted.iter().map(|fill| fill.range));
-        cells.painted.extend(fills::without(&manifest.fills, &painted));
-        cells.painted.sort_unstable_by_key(|fill| fill.range);
-        Ok(cells)
     }
 
     /// Fails if a restart would refuse it as its file's newest, because its save may be unfinished.

@@ -128,6 +128,13 @@ impl Block {
         map.check(self.cells_along(axes)).map_err(|why| format!("its map of {array} {why}"))
     }
 
+    /// How many cells a save takes from it. It must be sound.
+    pub(super) fn saved_cells(&self) -> u64 {
+        let saved =
+            |axis: Axis<'_>| axis.map.map_or(axis.count, |map| map.saved.listed.extents.bytes());
+        self.axes().map(saved).fold(1, u64::saturating_mul)
+    }
+
     fn cells_along(&self, axes: &Range<usize>) -> u64 {
         self.array.shape[axes.clone()].iter().copied().fold(1, u64::saturating_mul)
     }

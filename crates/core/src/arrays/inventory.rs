@@ -38,7 +38,7 @@ pub(super) enum Held {
     InBlocks {
         /// The cells of all the blocks.
         cells: u64,
-        /// Whether any is that of a map. The cells of those are not counted.
+        /// Whether any is that of a map.
         is_mapped: bool,
     },
 }
@@ -133,9 +133,9 @@ impl Inventory {
                 held if block.is_replicated() => {
                     *held = Held::Whole { value: value_of(index), dissenter: None };
                 }
-                Held::InBlocks { is_mapped, .. } if block.is_mapped() => *is_mapped = true,
-                Held::InBlocks { cells, .. } => {
-                    *cells = cells.saturating_add(block.cells().count())
+                Held::InBlocks { cells, is_mapped } => {
+                    *is_mapped |= block.is_mapped();
+                    *cells = cells.saturating_add(block.saved_cells());
                 }
             }
         }
@@ -163,8 +163,25 @@ impl Inventory {
         self.ranks
     }
 
-    /// A digest of one rank's inventory, which leaves out where its blocks lie. That matters only in
-    /// an array that some rank omits, and ranks with the same likeness omit none.
+    /// For each array, the cells of the ranks' blocks.
+    pub(super) fn cell_counts(&self) -> Vec<u64> {
+        let count = |holders: &Holders| match holders.held {
+            Held::Whole { .. } => 0,
+            Held::InBlocks { cells, .. } => cells,
+        };
+        self.holders.iter().map(count).collect()
+    }
+
+    /// Adds the [`Self::cell_counts`] of ranks that list the same arrays.
+    pub(super) fn add_cells(&mut self, counts: &[u64]) {
+        for (holders, more) in self.holders.iter_mut().zip(counts) {
+            if let Held::InBlocks { cells, .. } = &mut holders.held {
+                *cells = cells.saturating_add(*more);
+            }
+        }
+    }
+
+    /// A digest of one rank's inventory, which leaves out its blocks.
     pub(super) fn likeness(&self) -> Digest {
         let value = |holders: &Holders| match holders.held {
             Held::Whole { value, .. } => (Some(value), false),

@@ -6,7 +6,7 @@
 use super::fill::fill_cell;
 use super::inventory::Held;
 use super::{Contents, Inventory};
-use crate::fills::{self, CellHistory, Fill};
+use crate::fills::{self, CellHistory, CopiedCells, Fill};
 use crate::image::Manifest;
 use crate::scatter::is_dense;
 use crate::{ByteRange, SheafError, Status};
@@ -24,8 +24,8 @@ pub struct Unheld {
     fills: Vec<Fill>,
     /// Whether every array is one of those that inherit nothing, or is replicated.
     pub inherits_nothing: bool,
-    /// The history that the image takes over, if it is a copy.
-    pub copied: Option<Box<CellHistory>>,
+    /// What the image takes over, if it is a copy.
+    pub copied: Option<Box<CopiedCells>>,
 }
 
 impl Unheld {
@@ -47,7 +47,7 @@ impl Unheld {
                 covered.push(range);
                 continue;
             };
-            if !is_mapped && cells >= array.cells() {
+            if cells >= array.cells() {
                 covered.push(range);
             }
             let is_omitted = holders.ranks < inventory.ranks;
@@ -61,58 +61,68 @@ impl Unheld {
         Self { arrays: contents.clone(), afresh, covered, fills, inherits_nothing, copied: None }
     }
 
-    /// What a save that has so many `bytes` of a file of this `size` inherits of the image `old`, and the
-    /// history of the image that it makes. One that `is_flat` copies all that it inherits.
+    /// What a save that has so many `bytes` of a file of this `size` inherits of the image `old`, if it has one, and
+    /// the history of the image that it makes. One that `is_flat` stores its fills as bytes.
     ///
     /// # Errors
     /// If `old` has an earlier fill value among its bytes, in an array that the save leaves in part.
     pub fn inherited(
         &self,
-        old: Manifest,
+        old: Option<Manifest>,
         (bytes, size): (u64, u64),
         is_flat: bool,
     ) -> Result<(Manifest, CellHistory), SheafError> {
         let file = ByteRange::new(0, size);
-        let mut image = old.cut_to(file);
-        if self.arrays.file_size() == 0 {
-            return Ok((image, CellHistory::default()));
-        }
-        if let Some(cells) = &self.copied {
-            return Ok((image, (**cells).clone()));
-        }
-        if bytes >= size {
-            return Ok((image, CellHistory { held: vec![file], painted: Vec::new() }));
-        }
-        if !self.afresh.is_empty() {
-            image = image.without(&self.afresh);
-        }
-        let still_held = old.cells.held.iter().flat_map(|range| range.without(&self.afresh));
-        let held = joined(still_held.chain(self.covered.iter().copied()));
-        let mut painted = fills::without(&fills::without(&old.cells.painted, &self.afresh), &held);
-        painted.iter().try_for_each(|fill| self.check_unchanged(fill))?;
+        let before = old.as_ref().map(|old| old.history(size)).unwrap_or_default();
+        let mut image = old.unwrap_or_default().cut_to(file);
+        let mut history = match &self.copied {
+            Some(copied) => {
+                image.fills.clone_from(&copied.fills);
+                copied.history.clone()
+            }
+            None if self.arrays.file_size() == 0 => return Ok((image, CellHistory::default())),
+            None if bytes >= size => return Ok((image, CellHistory::new(vec![file], Vec::new()))),
+            None => {
+                if !self.afresh.is_empty() {
+                    image = image.without(&self.afresh);
+                }
+                let history = self.history_after(&before)?;
+                image.fills = fills::without(&self.fills, &history.held);
+                history
+            }
+        };
         // Readers would paint fills that nobody could ever see.
-        let is_covered = image.layers.last().is_some_and(|oldest| is_dense(oldest, file));
-        image.fills = if is_covered { Vec::new() } else { fills::without(&self.fills, &held) };
-        if is_flat && !is_covered {
-            // Those that were painted before are among them.
-            painted.clone_from(&image.fills);
+        if image.layers.last().is_some_and(|oldest| is_dense(oldest, file)) {
+            image.fills.clear();
         }
-        Ok((image, CellHistory { held, painted }))
+        if is_flat {
+            history.note_painted(&image.fills);
+        }
+        Ok((image, history))
+    }
+
+    /// What this save makes of the history `before` it.
+    fn history_after(&self, before: &CellHistory) -> Result<CellHistory, SheafError> {
+        let still_held = before.held.iter().flat_map(|range| range.without(&self.afresh));
+        let held = joined(still_held.chain(self.covered.iter().copied()));
+        let painted = fills::without(&fills::without(&before.painted, &self.afresh), &held);
+        painted.iter().try_for_each(|fill| self.check_unchanged(fill))?;
+        Ok(CellHistory::new(held, painted))
     }
 
     /// Fails unless this save gives its array the fill value that has been `painted` there.
     fn check_unchanged(&self, painted: &Fill) -> Result<(), SheafError> {
-        let is_same = |fill: &Fill| fill.pattern == painted.pattern;
-        if fills::meeting(&self.fills, painted.range).iter().any(is_same) {
+        let given = fills::meeting(&self.fills, painted.range).first();
+        if given.map_or(&[0][..], |fill| &fill.pattern) == painted.pattern {
             return Ok(());
         }
         let mut arrays = self.arrays.iter();
         let found = arrays.find(|(array, start)| painted.range.start < start + array.bytes());
         let Some((array, _)) = found else { return Ok(()) };
         Err(Status::Invalid.because(format!(
-            "this save changes or omits the _FillValue of {array}. A flat file, a copy, or one that began from \
-             SHEAF_FROM, has the earlier one in the cells that no save has held, and cannot tell those \
-             from the others. Give the earlier _FillValue again, or save every cell of the array once"
+            "this save changes, adds or omits the _FillValue of {array}. A flat file, or a copy of one or of very many \
+             holes, has the earlier value in the cells that no save has held, and cannot tell those from the \
+             others. Give the _FillValue as before, or save every cell of the array once"
         )))
     }
 }

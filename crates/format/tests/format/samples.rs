@@ -406,7 +406,7 @@ pub fn filled_manifest() -> Manifest {
 
 pub fn painted_manifest() -> Manifest {
     let held = vec![ByteRange::new(0, 3), ByteRange::at(1 << 41, 8)];
-    Manifest { cells: CellHistory { held, painted: filled_manifest().fills }, ..manifest() }
+    Manifest { cells: CellHistory::new(held, filled_manifest().fills), ..manifest() }
 }
 
 /// Two entries that share a pattern. The first begins inside a lap, and the second ends in plain ranges.

@@ -98,6 +98,11 @@ pub fn compare_rights(root: &Dir, path: &str, model: &str) -> io::Result<TakenRi
 }
 
 impl Heir {
+    /// Notes the rights of a `new` file that has taken those of `old`.
+    pub fn between(old: File, new: File) -> io::Result<Self> {
+        Ok(Self { old: Held::new(old)?, new: Held::new(new)? })
+    }
+
     /// Gives the file at `path` the rights of `model`, if that is a file.
     pub fn inherit(root: &Dir, path: &str, model: &str) -> io::Result<Option<Self>> {
         let old = match root.open_file(model, OFlags::RDONLY) {

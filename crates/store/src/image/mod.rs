@@ -143,6 +143,24 @@ impl Image {
     /// As [`Self::list`], for all the layers together. Ranges that touch or overlap are joined.
     pub async fn list_all(
         &self,
+        range: ByteRange,
+        limit: usize,
+    ) -> Result<(u64, Vec<ByteRange>), SheafError> {
+        self.list_down_to(self.depth(), range, limit).await
+    }
+
+    /// As [`Self::list_all`], without the fills.
+    pub async fn list_stored(
+        &self,
+        range: ByteRange,
+        limit: usize,
+    ) -> Result<(u64, Vec<ByteRange>), SheafError> {
+        self.list_down_to(self.manifest.layers.len(), range, limit).await
+    }
+
+    async fn list_down_to(
+        &self,
+        depth: usize,
         mut range: ByteRange,
         limit: usize,
     ) -> Result<(u64, Vec<ByteRange>), SheafError> {
@@ -150,7 +168,7 @@ impl Image {
         let firsts = self.manifest.layers.iter().filter_map(|layer| first_slice(layer, range));
         self.open_indexes(&Vec::from_iter(firsts.map(Slice::first_byte).take(AT_ONCE))).await?;
         let mut held = Vec::new();
-        for layer in 0..self.depth() {
+        for layer in 0..depth {
             let (until, extents) = self.list(layer, range, limit).await?;
             range.end = until;
             held.extend(extents.iter());
