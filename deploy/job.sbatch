@@ -2,8 +2,9 @@
 # A chain of jobs that runs one model to its end: sbatch --time=12:00:00 deploy/job.sbatch ./model
 #
 # The model begins with sheaf_resume, and asks sheaf_should_stop in every step, as examples/chain.c does.
-# If it stops with work left, it makes the file `continue`, and this job queues itself again.
-# The chain ends when the model has finished or has failed, or with scancel.
+# If it stops with work left, it makes the file that CONTINUE_FILE names, and this job queues itself again.
+# So it does at its time limit, and when it is preempted. The chain ends when the model has finished or has
+# failed, or with scancel. With --array each member is a chain, whose model must save a file of its own.
 
 #SBATCH --nodes=512
 #SBATCH --ntasks-per-node=16
@@ -19,8 +20,13 @@ if [ -z "${SHEAF_CLUSTER:-}" ]; then
     mkdir -p "$SHEAF_STORE"
 fi
 
+# One member of an array has the whole array's number as its SLURM_JOB_ID.
+job=${SLURM_ARRAY_TASK_ID:+${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID}
+job=${job:-$SLURM_JOB_ID}
+export CONTINUE_FILE=$PWD/continue.$job
+
 # Slurm sets that variable from 23.02 on. A job without a time limit has no number.
-end=${SLURM_JOB_END_TIME:-$(SLURM_TIME_FORMAT=%s squeue --noheader --jobs="$SLURM_JOB_ID" --format=%e)}
+end=${SLURM_JOB_END_TIME:-$(SLURM_TIME_FORMAT=%s squeue --noheader --jobs="$job" --format=%e)}
 unset SHEAF_DEADLINE
 if [[ $end =~ ^[1-9][0-9]*$ ]]; then export SHEAF_DEADLINE=$end; fi
 
@@ -30,23 +36,39 @@ queue_again() {
         exit 1
     fi
     trap - TERM
-    scontrol requeue "$SLURM_JOB_ID"
+    scontrol requeue "$job"
     exit
 }
 
-# Slurm sends TERM at the time limit, which one slow step can overrun. Before the limit it means scancel,
-# or that Slurm requeues the job itself.
+# Slurm sends TERM for scancel too. Only it knows of a preemption, or of a limit that has been lowered.
+is_out_of_time() {
+    if [ -n "${SHEAF_DEADLINE:-}" ] && (($(date +%s) >= SHEAF_DEADLINE)); then return 0; fi
+    local now
+    now=$(SLURM_TIME_FORMAT=%s scontrol --oneliner show job "$job")
+    [[ $now == *" Reason=TimeLimit "* || $now == *" PreemptTime="[1-9]* ]]
+}
+
 fail_unless_out_of_time() {
-    if [ -n "${SHEAF_DEADLINE:-}" ] && (($(date +%s) >= SHEAF_DEADLINE)); then queue_again; fi
+    # A second TERM must not end the question.
+    trap '' TERM
+    if is_out_of_time; then queue_again; fi
     exit 1
 }
 trap fail_unless_out_of_time TERM
+# Such a warning, as of --signal=B:USR1, would end this script.
+trap '' USR1 USR2
 
 # Rank 0 has a connection to every node that writes. Raise the limit here, and have Slurm pass it on.
 ulimit -n "$(ulimit -Hn)"
 
-rm -f continue
+# A model may also make the file `continue`. An array's members share that, so none may remove it, and
+# each goes on if any has touched it meanwhile.
+state_of_continue() { stat --format='%i %z' continue 2>/dev/null || true; }
+rm -f "$CONTINUE_FILE"
+if [ "$job" = "$SLURM_JOB_ID" ]; then rm -f continue; fi
+before=$(state_of_continue)
+
 # The shell runs a trap only while it waits like this.
 srun --propagate=NOFILE --kill-on-bad-exit "$@" &
 wait $! || fail_unless_out_of_time
-if [ -e continue ]; then queue_again; fi
+if [ -e "$CONTINUE_FILE" ] || [ "$(state_of_continue)" != "$before" ]; then queue_again; fi

@@ -49,7 +49,8 @@ int main(int count, char **arguments) {
     if (rank == 0) {
         printf("%s at step %" PRIu64 "\n", step < last_step ? "stopped" : "finished", step);
         /* This tells deploy/job.sbatch that there is work left. */
-        if (step < last_step && !fopen("continue", "w")) return perror("continue"), 1;
+        const char *sign = getenv("CONTINUE_FILE");
+        if (step < last_step && sign && !fopen(sign, "w")) return perror(sign), 1;
     }
     return sheaf_leave(job);
 }
