@@ -47,6 +47,28 @@ On the heap only probing could tell the two apart. Both are refused there, and t
 
 A large local array, which gfortran makes static, passes for a module's. If `add_fields` never copies it back, the load fills it and the model never looks.
 
+## What testers changed
+
+Both choices above lost data in plain use. A model that names its levels by a `step` that is added once needs that loaded *before* the hand-over.
+To load such variables both before and after would read the large lent arrays twice. To refuse an `add_fields` that changes them would break the refreshed `step_copy`.
+So all is loaded at once, and the last step loads again only the blocks whose hash the hand-over has changed.
+
+The exception for static variables is gone too. No address tells a module's array from a large local one.
+
+## Assumed sizes
+
+flang gives an assumed size the extent -1, and nothing else has that. gfortran 12 and 14 set the upper bound to -1 and keep the lower one.
+A dump of their descriptors showed that these pairs are equal in every field:
+
+| an assumed size | a right program's | what the module does |
+| --- | --- | --- |
+| `t(*)` | the section `t(7:5)` | refuses both, unless the block starts at its array's end, where it can only be empty |
+| `t(0:*)` | an idle rank's `x(0:-1)` | has the library refuse the save unless the ranks' blocks cover the array |
+| `t(-3:*)` | `z(-3:-1)` | the same |
+
+To refuse the last two on their own rank would break models that count from 0, or from below it. A load has no such evidence, since ranks may load any part.
+So under gfortran a program that only loads into `t(0:*)`, through a dummy of any rank, still gets nothing. So does one that gives no `shape` for it.
+
 ## Strides
 
 | option | why not |

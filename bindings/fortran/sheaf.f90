@@ -5,7 +5,7 @@
 !
 ! - `sheaf_lend` names it in the call's own statement, and nothing is copied.
 ! - `add` within `add_fields` copies it at once. A load runs `add_fields` three times: to learn the
-!   blocks, to hand their cells over, and to see that the model has kept them.
+!   blocks, and when all else is loaded, to hand their cells over and to see that the model has kept them.
 ! - `add` anywhere else takes only a static variable, whose cells no other such entry shares.
 !
 ! A mistake in a layout is kept until the next collective call, which then fails on all ranks alike.
@@ -36,6 +36,8 @@ module sheaf
 
   integer, parameter :: MAX_AXES = 8, MAX_RANK = 15, ORDER_C = 0, ORDER_FORTRAN = 1
   integer, parameter :: UTF8 = 100
+  ! With this in its type, a block is saved only if all cells of its array are.
+  integer(c_int), parameter :: MAY_BE_LONGER = 2**30
   ! SHEAF_MAPPED, which is the count along an axis that a map has.
   integer(c_int64_t), parameter :: MAPPED = ibset(int(z"6d6170", c_int64_t), 63)
   ! The library refuses a longer name, so one that has been cut to this length is refused too.
@@ -114,7 +116,11 @@ module sheaf
     ! With a map, how many cells it has in memory. `array` does not show that.
     integer(c_size_t) :: mapped_cells = 0
     logical :: has_dimensions = .false.
-    character(len=NAME_ROOM) :: name, dimensions(MAX_AXES)
+    character(len=NAME_ROOM) :: name
+    ! The library keeps these texts, so that a long list of loans fits on a stack.
+    type(c_ptr) :: dimensions(MAX_AXES) = c_null_ptr
+    ! What `find` has learnt of its last extent.
+    logical :: has_no_extent = .false., may_be_longer = .false.
     character(len=80) :: refusal = "is not allocated"
   end type
 
@@ -131,11 +137,10 @@ module sheaf
     ! Its cells without the halo, if the call has a copy of them, and the number of that call.
     type(c_ptr) :: copy = c_null_ptr
     integer(c_int64_t) :: call_number = 0
-    logical :: is_in_c_order = .false., has_served = .false.
-    ! Whether the last run of a load's `add_fields` found other values in it than those loaded.
-    logical :: was_reset = .false.
+    logical :: is_in_c_order = .false., has_served = .false., may_be_longer = .false.
     character(kind=c_char, len=:), allocatable :: name, refusal
-    type(held_text), allocatable :: dimensions(:)
+    logical :: has_dimensions = .false.
+    type(c_ptr) :: dimensions(MAX_AXES) = c_null_ptr
   end type
 
   ! `array` is empty for an attribute of the checkpoint.
@@ -459,6 +464,18 @@ module sheaf
       type(cells) :: to
       type(c_ptr), value :: packed
       integer(c_size_t), value :: bytes
+    end function
+
+    integer(c_int) function c_unpack_mapped(to, block, copy) bind(c, name="sheaf_fortran_unpack_mapped")
+      import
+      type(cells) :: to
+      type(sheaf_array) :: block
+      type(c_ptr), value :: copy
+    end function
+
+    type(c_ptr) function c_keep_name(name) bind(c, name="sheaf_fortran_keep_name")
+      import
+      character(kind=c_char), intent(in) :: name(*)
     end function
 
     integer(c_int) function c_find_sharing(all, needs_own, count, pair) &
@@ -1210,43 +1227,67 @@ contains
     if (.not. c_associated(listed%copy)) then
       listed%array%type = -SHEAF_NO_MEMORY
       call refuse(listed, "finds no memory for its copy. sheaf_lend needs none, except for a default logical")
-    else if (this%run == TAKING .or. is_mapped(listed%array)) then
-      ! A load leaves a map's padding alone, so that must come back from the copy as it was.
+    else if (this%run == TAKING) then
       call c_pack(own, listed%copy, packed_bytes(own))
     end if
   end subroutine
 
-  ! The library calls this when a load has filled the copies. It gives null, or why the load must fail.
+  ! The library calls this when a load has filled all blocks. It gives null, or why the load must fail.
   recursive function deliver(context) result(failure) bind(c, name="")
     type(c_ptr), value :: context
     type(c_ptr) :: failure
     type(array_call), pointer :: this
     type(sheaf_layout), target :: visitor
-    type(variable), pointer :: listed
-    integer :: run, at
+    integer :: run
     call c_f_pointer(context, this)
+    call convert_logicals(this)
     do run = GIVING, CHECKING
       if (size(this%added) == 0 .or. allocated(this%failure)) exit
       call run_add_fields(this, visitor, run)
       if (this%adds /= size(this%added)) call fail(this, "its add_fields adds other variables in each run of a load")
     end do
-    call check_resets(this)
-
-    do at = 1, this%layout%length
-      listed => this%layout%variables(at)
-      if (listed%origin == COPIED .or. .not. c_associated(listed%copy)) cycle
-      call unpack_to(cells_of(listed), listed%copy, packed_bytes(cells_of(listed)))
-    end do
+    ! add_fields may have changed them. The library sees to the other variables that it has not added.
+    if (size(this%added) > 0) call convert_logicals(this)
     failure = c_null_ptr
     if (allocated(this%failure)) failure = c_loc(this%failure)
   end function
+
+  ! Gives the default logicals that were lent or added once what has been loaded for them.
+  recursive subroutine convert_logicals(this)
+    type(array_call), intent(inout), target :: this
+    logical :: ignored
+    integer :: at
+    do at = 1, this%layout%length
+      if (this%layout%variables(at)%origin /= COPIED) call give_copy(this, at, ignored)
+    end do
+  end subroutine
+
+  ! Gives a variable the cells of its copy, if it has one.
+  recursive subroutine give_copy(this, at, has_changed)
+    type(array_call), intent(inout), target :: this
+    integer, intent(in) :: at
+    logical, intent(out) :: has_changed
+    type(variable), pointer :: listed
+    type(cells) :: own
+    listed => this%layout%variables(at)
+    has_changed = .false.
+    if (.not. c_associated(listed%copy)) return
+    own = cells_of(listed)
+    if (c_reach(own) == 0) then
+      call fail(this, "its array " // name_of(listed) // " is on a GPU in a later run of add_fields")
+    else if (is_mapped(listed%array)) then
+      has_changed = c_unpack_mapped(own, this%arrays(at), listed%copy) /= 0
+    else
+      has_changed = c_unpack(own, listed%copy, packed_bytes(own)) /= 0
+    end if
+  end subroutine
 
   ! Gives the variable of a later run the cells that were loaded for the same add of the first.
   recursive subroutine hand_over(this, given)
     type(array_call), intent(inout), target :: this
     type(loan), intent(in) :: given
     type(variable), pointer :: listed
-    type(cells) :: own
+    logical :: has_changed
     if (this%adds > size(this%added) .or. allocated(this%failure)) return
     listed => null()
     if (this%added(this%adds) <= this%layout%length) listed => this%layout%variables(this%added(this%adds))
@@ -1255,13 +1296,13 @@ contains
       return
     end if
     listed%array = given%array
-    if (.not. c_associated(listed%copy)) return
-    own = cells_of(listed)
-    if (c_reach(own) == 0) then
-      call fail(this, "its array " // trim(given%name) // " is on a GPU in a later run of add_fields")
-      return
+    call give_copy(this, this%added(this%adds), has_changed)
+    ! Only a variable that has its cells again shows that the model has them. That it is static shows
+    ! nothing, since compilers make a large local array static.
+    if (this%run == CHECKING .and. has_changed) then
+      call fail(this, "its array " // trim(given%name) // " has not kept what was loaded. If it is a work " // &
+        "array, add_fields must both fill it from the model before the add, and copy it back after the add")
     end if
-    listed%was_reset = c_unpack(own, listed%copy, packed_bytes(own)) /= 0
   end subroutine
 
   logical function is_alike(listed, given)
@@ -1273,24 +1314,6 @@ contains
       listed%array%axes == given%array%axes .and. listed%mapped_cells == given%mapped_cells .and. &
       listed%width == given%width
   end function
-
-  ! A variable that has lost what was loaded is a temporary, or is filled anew by each run. It has been
-  ! given its cells again, and only a static one with memory of its own is sure to keep them now.
-  recursive subroutine check_resets(this)
-    type(array_call), intent(inout), target :: this
-    type(variable), pointer :: variables(:)
-    integer :: at, pair(2), status
-    if (allocated(this%failure)) return
-    variables => this%layout%variables(:this%layout%length)
-    if (.not. any(variables%was_reset)) return
-    call find_sharing(variables, spread(.true., 1, size(variables)), variables%was_reset, pair, status)
-    do at = 1, size(variables)
-      if (.not. variables(at)%was_reset) cycle
-      if (c_is_static(variables(at)%array%data) /= 0 .and. status == SHEAF_OK .and. all(pair /= at)) cycle
-      call fail(this, "its array " // name_of(variables(at)) // " has not kept what was loaded. If " // &
-        "add_fields fills it before the add, then it must copy it back after the add")
-    end do
-  end subroutine
 
   subroutine fail(this, why)
     type(array_call), intent(inout) :: this
@@ -1304,14 +1327,18 @@ contains
     type(sheaf_layout), intent(inout), target :: layout
     logical, intent(in) :: is_load
     type(variable), pointer :: variables(:)
-    logical, allocatable :: is_chosen(:)
-    integer :: pair(2), status
+    type(cells), allocatable :: all_cells(:)
+    integer(c_size_t) :: pair(2)
+    integer :: status, at
     if (layout%length < 2) return
     variables => layout%variables(:layout%length)
-    allocate(is_chosen(size(variables)))
-    is_chosen(:) = variables%origin == ADDED_ONCE .or. (is_load .and. variables%origin == LENT_TO_CALL)
-    if (count(is_chosen) < 2) return
-    call find_sharing(variables, is_chosen, is_chosen, pair, status)
+    allocate(all_cells(size(variables)))
+    do at = 1, size(variables)
+      if (allocated(variables(at)%refusal) .or. variables(at)%origin == COPIED) cycle
+      if (is_load .or. variables(at)%origin == ADDED_ONCE) all_cells(at) = cells_of(variables(at))
+    end do
+    pair = 0
+    status = c_find_sharing(all_cells, spread(1_c_int, 1, size(variables)), size(variables, kind=c_size_t), pair)
     if (status /= SHEAF_OK) then
       variables(1)%array%type = -status
       call refuse(variables(1), "finds no memory to be compared with the others")
@@ -1319,23 +1346,6 @@ contains
       call refuse(variables(pair(2)), "shares memory with " // name_of(variables(pair(1))) // &
         ". Give each a variable of its own, or add them in add_fields, which copies")
     end if
-  end subroutine
-
-  ! Two of the chosen variables whose saved cells share memory although one `needs_own`, or zeros.
-  recursive subroutine find_sharing(variables, is_chosen, needs_own, pair, status)
-    type(variable), intent(in) :: variables(:)
-    logical, intent(in) :: is_chosen(:), needs_own(:)
-    integer, intent(out) :: pair(2), status
-    type(cells), allocatable :: all_cells(:)
-    integer(c_size_t) :: found(2)
-    integer :: at
-    allocate(all_cells(size(variables)))
-    do at = 1, size(variables)
-      if (is_chosen(at) .and. .not. allocated(variables(at)%refusal)) all_cells(at) = cells_of(variables(at))
-    end do
-    found = 0
-    status = c_find_sharing(all_cells, merge(1_c_int, 0_c_int, needs_own), size(variables, kind=c_size_t), found)
-    pair = int(found)
   end subroutine
 
   ! Describes the call to C. This comes last, because a layout's texts move as it grows.
@@ -1353,6 +1363,9 @@ contains
         this%arrays(at)%data = listed%copy
         this%arrays(at)%before = 0
         this%arrays(at)%after = 0
+      end if
+      if (listed%may_be_longer .and. .not. allocated(listed%refusal)) then
+        this%arrays(at)%type = listed%array%type + MAY_BE_LONGER
       end if
       if (listed%is_in_c_order) call reverse(this%arrays(at))
     end do
@@ -1376,16 +1389,14 @@ contains
     type(sheaf_layout), intent(in), target :: layout
     type(metadata_lists), intent(out), target :: lists
     type(c_metadata), intent(out) :: metadata
-    integer :: at, axis, named
+    integer :: at, named
     allocate(lists%dimensions(layout%length + 1))
     named = 0
     do at = 1, layout%length
-      if (.not. allocated(layout%variables(at)%dimensions)) cycle
+      if (.not. layout%variables(at)%has_dimensions) cycle
       named = named + 1
       lists%dimensions(named)%array = c_loc(layout%variables(at)%name)
-      do axis = 1, size(layout%variables(at)%dimensions)
-        lists%dimensions(named)%names(axis) = c_loc(layout%variables(at)%dimensions(axis)%text)
-      end do
+      lists%dimensions(named)%names = layout%variables(at)%dimensions
     end do
     metadata = c_metadata(c_loc(lists%dimensions), named)
     if (.not. allocated(layout%attributes)) return
@@ -1418,18 +1429,16 @@ contains
     new%width = given%width
     new%mapped_cells = given%mapped_cells
     new%origin = origin
+    new%may_be_longer = given%may_be_longer
     ! A list of texts has no order in any language, but its characters have two axes. They take C's.
     new%is_in_c_order = is_in_c_order .or. (given%array%type == SHEAF_CHAR .and. given%array%axes == 2)
     call put(new%name, c_text(given%name))
     if (given%refusal /= "") call refuse(new, given%refusal)
-    if (given%has_dimensions) then
-      axes = given%array%axes
-      allocate(new%dimensions(axes))
-      do axis = 1, axes
-        call put(new%dimensions(merge(axes + 1 - axis, axis, new%is_in_c_order))%text, &
-          c_text(given%dimensions(axis)))
-      end do
-    end if
+    new%has_dimensions = given%has_dimensions
+    axes = merge(given%array%axes, 0_c_int, given%has_dimensions)
+    do axis = 1, axes
+      new%dimensions(merge(axes + 1 - axis, axis, new%is_in_c_order)) = given%dimensions(axis)
+    end do
 
     call make_room(layout, 1)
     bucket = bucket_of(new, size(layout%buckets))
@@ -1574,6 +1583,11 @@ contains
     end do
   end subroutine
 
+  recursive integer(c_size_t) function last_extent(data) bind(c, name="")
+    type(*), intent(in) :: data(..)
+    last_extent = size(data, rank(data), c_size_t)
+  end function
+
   pure integer(c_size_t) function packed_bytes(found)
     type(cells), intent(in) :: found
     packed_bytes = product(found%extents(:found%axes)) * merge(found%width, 1_c_size_t, found%truth == 0)
@@ -1610,6 +1624,12 @@ contains
     lent%width = found%width
     lent%array%axes = int(found%axes, c_int)
     lent%array%count = found%extents(:MAX_AXES)
+    ! An assumed size, as of t(nx, *), is the extent -1. gfortran makes it the upper bound -1 instead, so
+    ! it cannot be told from a variable that really ends there, unless that leaves a negative extent.
+    if (rank(data) > 0) then
+      lent%has_no_extent = last_extent(data) == -1
+      lent%may_be_longer = size(data, rank(data), c_size_t) == -1
+    end if
     if (packed_bytes(found) == 0) return
     lent%array%data = transfer(found%first, lent%array%data)
     if (found%axes > 0 .and. has_no_gaps) has_no_gaps = type_word(data) == declared_type
@@ -1625,7 +1645,7 @@ contains
     character(len=*), intent(in), optional :: dimensions(:)
     type(sheaf_map), intent(in), optional :: map
     integer, intent(in), optional :: axis
-    integer :: axes
+    integer :: axes, at
     axes = lent%array%axes
     if (present(map) .and. present(shape)) axes = max(axes, size(shape))
     lent%name = name
@@ -1647,7 +1667,9 @@ contains
 
     if (present(dimensions)) then
       lent%has_dimensions = size(dimensions) == axes
-      if (lent%has_dimensions) lent%dimensions(:axes) = dimensions
+      do at = 1, merge(axes, 0, lent%has_dimensions)
+        lent%dimensions(at) = c_keep_name(c_text(dimensions(at)))
+      end do
       if (.not. lent%has_dimensions) lent%refusal = "needs one entry in dimensions for each axis"
     end if
     if (type == SHEAF_CHAR) call add_length_axis(lent)
@@ -1667,6 +1689,10 @@ contains
     lent%array%shape = lent%array%count
     call take(shape, "shape", 0, lent%array%shape(:axes), lent%refusal)
     call take(start, "start", 1, lent%array%start(:axes), lent%refusal)
+    if (.not. lent%has_no_extent) return
+    ! An idle rank's t(7:5) looks just the same in gfortran. One that starts at the array's end is empty.
+    if (present(shape) .and. lent%array%start(axes) == lent%array%shape(axes)) return
+    lent%refusal = "has an assumed size, or the extent -1; give a section, such as t(:, :ny)"
   end subroutine
 
   ! As sheaf_array_by_map. The map has as many axes of `shape` as the variable's other axes leave.
@@ -1719,6 +1745,7 @@ contains
   ! A text is stored as characters, along an axis of its own that varies fastest.
   recursive subroutine add_length_axis(lent)
     type(loan), intent(inout) :: lent
+    character(len=32) :: name
     integer :: axis
     associate (array => lent%array, length => int(lent%width, c_int64_t))
       array%shape = eoshift(array%shape, -1, length)
@@ -1732,7 +1759,8 @@ contains
       do axis = lent%array%axes, 2, -1
         lent%dimensions(axis) = lent%dimensions(axis - 1)
       end do
-      write (lent%dimensions(1), "(a, i0)") "string", lent%width
+      write (name, "(a, i0)") "string", lent%width
+      lent%dimensions(1) = c_keep_name(c_text(name))
     end if
     lent%mapped_cells = lent%mapped_cells * lent%width
     lent%width = 1

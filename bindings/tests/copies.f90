@@ -12,6 +12,9 @@ module copied_fields
   integer, allocatable, target :: field(:, :, :)
   integer :: me, runs, step
   logical :: copies_back
+  logical, target :: is_first
+  integer, target :: levels(3, 2)
+  type(sheaf_map) :: padded
 
 contains
 
@@ -36,12 +39,26 @@ contains
     if (copies_back) cells%t = local
   end subroutine
 
-  ! The model copies both back when the load has returned. `step_copy` is in the layout already, or is lent.
+  ! The model copies `step_copy` back when the load has returned. It is in the layout already, or is lent.
   subroutine refresh(layout)
     type(sheaf_layout), intent(inout) :: layout
     step_copy = step
     work = cells%t
     call layout%add("t", work)
+    if (copies_back) cells%t = work
+  end subroutine
+
+  ! Which level is which follows from variables that are not added here.
+  subroutine add_levels(layout)
+    type(sheaf_layout), intent(inout) :: layout
+    call layout%add("now", levels(:, merge(1, 2, is_first)), shape=[6], map=padded)
+    call layout%add("before", levels(:, step_copy), shape=[6], map=padded)
+  end subroutine
+
+  subroutine add_twice(layout)
+    type(sheaf_layout), intent(inout) :: layout
+    call layout%add("t", work)
+    call layout%add("q", work)
   end subroutine
 
   subroutine add_fewer_each_time(layout)
@@ -67,9 +84,11 @@ program copies_test
   me = sheaf_rank(job)
   call work_arrays()
   call refreshed_variables()
+  call chosen_levels()
   call halos()
   call background()
   call sharing()
+  call assumed_sizes()
   call many_blocks()
   call numbers()
   call unheard_failures()
@@ -113,6 +132,10 @@ contains
     call expect_refusal("rank 1: its array t has not kept what was loaded")
     call sheaf_load(job, "work", newest, nothing, status, add_through_work)
     call expect_refusal("has not kept what was loaded")
+    call sheaf_load(job, "work", newest, nothing, status, refresh)
+    call expect_refusal("has not kept what was loaded")
+    call sheaf_load(job, "work", newest, nothing, status, add_twice)
+    call expect_refusal("has not kept what was loaded")
     runs = 0
     call sheaf_load(job, "work", newest, nothing, status, add_fewer_each_time)
     call expect_refusal("adds other variables in each run")
@@ -134,9 +157,26 @@ contains
     step = 0
     newest = 0
     call sheaf_load(job, "refreshed", newest, layout, status, refresh)
-    call expect(status == SHEAF_OK .and. step_copy == 7 .and. all(work == 5), "refreshed and added once")
+    call expect(status == SHEAF_OK .and. step_copy == 7 .and. all(cells%t == 5), "refreshed and added once")
     call sheaf_load(job, "refreshed", newest, nothing, status, refresh, [sheaf_lend("step", step_copy)])
     call expect(status == SHEAF_OK .and. step_copy == 7 .and. all(work == 5), "refreshed and lent")
+  end subroutine
+
+  ! The padding of each level stays its own.
+  subroutine chosen_levels()
+    type(sheaf_layout) :: layout
+    call sheaf_map_new(padded, [2 * me + 2, 0, 2 * me + 1], status)
+    call layout%add("is first", is_first)
+    levels = reshape([1, 2, 3, 4, 5, 6], [3, 2])
+    is_first = .false.
+    step_copy = 1
+    call sheaf_save(job, "levels", 1, layout, status, add_levels, [sheaf_lend("other", step_copy)])
+    levels = -levels
+    is_first = .true.
+    step_copy = 2
+    call sheaf_resume(job, "levels", newest, layout, status, add_levels, [sheaf_lend("other", step_copy)])
+    call expect(status == SHEAF_OK .and. all([levels] == [1, -2, 3, 4, -5, 6]), "levels that the load chooses")
+    call sheaf_map_free(padded)
   end subroutine
 
   subroutine halos()
@@ -221,16 +261,45 @@ contains
     call expect_refusal("q shares memory with t")
   end subroutine
 
+  ! Only through a dummy of any rank does gfortran take an assumed size.
+  subroutine save_any_rank(data, shape, start)
+    integer, target :: data(..)
+    integer, intent(in) :: shape(:), start(:)
+    step = step + 1
+    call sheaf_save(job, "sizes", step, nothing, status, lent=[sheaf_lend("t", data, shape, start)])
+  end subroutine
+
+  subroutine save_assumed_sizes(plain, table, from_zero, from_two, from_below)
+    integer, target :: plain(*), table(2, *), from_zero(2, 0:*), from_two(2:*), from_below(-3:*)
+    call save_any_rank(plain, [30], [1 + 10 * me])
+    call expect_refusal("assumed size")
+    call save_any_rank(table, [2, 15], [1, 1 + 5 * me])
+    call expect_refusal("assumed size")
+    call save_any_rank(from_zero, [2, 15], [1, 1 + 5 * me])
+    call expect_refusal("assumed size")
+    call save_any_rank(from_two, [30], [1 + 10 * me])
+    call expect_refusal("assumed size")
+    call save_any_rank(from_below, [30], [1 + 10 * me])
+    call expect_refusal("assumed size")
+  end subroutine
+
+  subroutine assumed_sizes()
+    call save_assumed_sizes(work, work, work, work, work)
+    ! The last rank has work(7:5), whose bounds are those of an assumed size in gfortran.
+    call save_any_rank(work(1 + 3 * me:min(3 + 3 * me, 5)), [5], [min(1 + 3 * me, 6)])
+    call expect(status == SHEAF_OK, "an idle rank's section")
+  end subroutine
+
   ! The second round replaces each entry of the first.
   subroutine many_blocks()
     integer, parameter :: BLOCKS = 3000
-    integer, save, target :: levels(BLOCKS, 2), whole(3 * BLOCKS)
+    integer, save, target :: tiles(BLOCKS, 2), whole(3 * BLOCKS)
     type(sheaf_layout) :: layout
     integer :: level
     do level = 1, 2
       do i = 1, BLOCKS
-        levels(i, level) = level * (3 * i - me)
-        call layout%add("t", levels(i:i, level), shape=[3 * BLOCKS], start=[3 * i - me])
+        tiles(i, level) = level * (3 * i - me)
+        call layout%add("t", tiles(i:i, level), shape=[3 * BLOCKS], start=[3 * i - me])
       end do
       call sheaf_save(job, "blocks", level, layout, status)
       call expect(status == SHEAF_OK, "many blocks")

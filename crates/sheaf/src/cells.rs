@@ -19,6 +19,7 @@ pub struct Cells {
     pub width: usize,
     /// If not 0, each cell is a wide truth value, which has these bits when true, and packs to one byte.
     pub truth: i64,
+    /// How many of the extents and strides count.
     pub axes: usize,
     /// The first axis varies fastest.
     pub extents: [usize; MOST_AXES],
@@ -57,7 +58,38 @@ impl Iterator for Rows<'_> {
 }
 
 impl Cells {
-    pub fn is_empty(&self) -> bool {
+    /// Cells of `width` bytes, from their `first` along `axes`, each of which is an extent and a stride.
+    /// Axes beyond the most that there can be are left out.
+    pub fn new(first: usize, width: usize, axes: &[(usize, isize)]) -> Self {
+        let mut cells = Self { first, width, axes: axes.len().min(MOST_AXES), ..Self::default() };
+        for (axis, (extent, stride)) in axes.iter().take(MOST_AXES).enumerate() {
+            cells.extents[axis] = *extent;
+            cells.strides[axis] = *stride;
+        }
+        cells
+    }
+
+    /// The same cells, such that their rows come by rising addresses. If they have no such order, some may overlap.
+    pub fn in_order_of_addresses(&self) -> Option<Self> {
+        if self.is_empty() {
+            return Some(Self::default());
+        }
+        let axes = self.extents.into_iter().zip(self.strides).take(self.axes);
+        let mut axes = Vec::from_iter(axes.filter(|(extent, _)| *extent > 1));
+        axes.sort_unstable_by_key(|(_, stride)| stride.abs());
+        let (mut first, mut reach) = (self.first, self.width);
+        for (extent, stride) in &mut axes {
+            if stride.unsigned_abs() < reach {
+                return None;
+            }
+            let span = (*extent - 1) * stride.unsigned_abs();
+            first -= if *stride < 0 { span } else { 0 };
+            (*stride, reach) = (stride.abs(), reach + span);
+        }
+        Some(Self::new(first, self.width, &axes))
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
         self.width == 0 || self.extents[..self.axes].contains(&0)
     }
 
@@ -83,6 +115,13 @@ impl Cells {
         let reach =
             (0..self.axes).map(|axis| (self.extents[axis] - 1) * self.strides[axis] as usize);
         self.first + reach.sum::<usize>() + self.width
+    }
+
+    /// The address and the length of each longest stretch without gaps.
+    pub fn stretches(&self) -> impl Iterator<Item = (usize, usize)> {
+        let rows = self.rows();
+        let length = rows.length;
+        rows.map(move |start| (start, length))
     }
 
     /// Pairs each row with its part of `packed`, until either ends.
@@ -157,10 +196,47 @@ fn assign(to: &mut [u8], from: &[u8]) -> bool {
     differs
 }
 
+/// Whether the rows of `all` recur with one period, within which each has a place of its own. So it is with the
+/// components of a record or the columns of a table, whose rows are single cells, and too many to sweep.
+fn take_turns(all: &[Cells]) -> bool {
+    let gcd = |mut a: usize, mut b: usize| {
+        while b != 0 {
+            (a, b) = (b, a % b);
+        }
+        a
+    };
+    let strides = all.iter().flat_map(|cells| &cells.strides[cells.rows().outer_axis..cells.axes]);
+    let period = strides.map(|stride| stride.unsigned_abs()).fold(0, gcd);
+    if period == 0 {
+        return false;
+    }
+    let mut places = Vec::from_iter(all.iter().map(|it| (it.first % period, it.rows().length)));
+    places.sort_unstable();
+    let next_starts = places.iter().skip(1).map(|it| it.0).chain([places[0].0 + period]);
+    places.iter().zip(next_starts).all(|((start, length), next)| start + length <= next)
+}
+
 /// Two of `all` that share a byte, of which one at least `needs_own_memory`. No stride may be negative.
-///
-/// The rows are swept in the order of their addresses. Cells that lie among no others take one step.
 pub fn find_sharing(all: &[Cells], needs_own_memory: impl Fn(usize) -> bool) -> Option<[usize; 2]> {
+    let mut order = Vec::from_iter((0..all.len()).filter(|at| !all[*at].is_empty()));
+    order.sort_unstable_by_key(|at| all[*at].first);
+    let mut reach = 0;
+    let lie_among_each_other = |at: &usize, next: &usize| {
+        reach = all[*at].end().max(reach);
+        all[*next].first < reach
+    };
+    order.chunk_by(lie_among_each_other).filter(|group| group.len() > 1).find_map(|group| {
+        let cells = Vec::from_iter(group.iter().map(|at| all[*at]));
+        if take_turns(&cells) {
+            return None;
+        }
+        let [a, b] = sweep(&cells, |at| needs_own_memory(group[at]))?.map(|at| group[at]);
+        Some([a.min(b), a.max(b)])
+    })
+}
+
+/// As [`find_sharing`], by sweeping the rows in the order of their addresses.
+fn sweep(all: &[Cells], needs_own_memory: impl Fn(usize) -> bool) -> Option<[usize; 2]> {
     let mut rows: Vec<_> = all.iter().map(Cells::rows).collect();
     let firsts =
         rows.iter_mut().enumerate().filter_map(|(at, rows)| Some(Reverse((rows.next()?, at))));
@@ -171,7 +247,7 @@ pub fn find_sharing(all: &[Cells], needs_own_memory: impl Fn(usize) -> bool) -> 
     while let Some(Reverse((start, at))) = queue.pop() {
         let (end, other) = if needs_own_memory(at) { furthest } else { furthest_own };
         if start < end {
-            return Some([other.min(at), other.max(at)]);
+            return Some([other, at]);
         }
         let reach = (start + rows[at].length, at);
         furthest = furthest.max(reach);
@@ -192,19 +268,11 @@ mod tests {
 
     use super::*;
 
-    fn cells(first: usize, width: usize, axes: &[(usize, isize)]) -> Cells {
-        let mut cells = Cells { first, width, axes: axes.len(), ..Cells::default() };
-        for (axis, (extent, stride)) in axes.iter().enumerate() {
-            cells.extents[axis] = *extent;
-            cells.strides[axis] = *stride;
-        }
-        cells
-    }
-
     #[test]
     fn a_section_is_packed_in_its_own_order_and_its_gaps_are_left_alone() {
         let mut memory: [u8; 12] = std::array::from_fn(|at| at as u8);
-        let section = cells(memory.as_mut_ptr().expose_provenance() + 2, 1, &[(2, -2), (2, 8)]);
+        let section =
+            Cells::new(memory.as_mut_ptr().expose_provenance() + 2, 1, &[(2, -2), (2, 8)]);
         let mut packed = [0; 4];
         // SAFETY: the section lies within `memory`.
         unsafe {
@@ -221,7 +289,7 @@ mod tests {
     fn wide_truths_pack_to_bytes_and_come_back_with_the_compilers_bits() {
         let mut memory = [0_i32, -1, 0];
         let first = memory.as_mut_ptr().expose_provenance();
-        let truths = Cells { truth: -1, ..cells(first, 4, &[(3, 4)]) };
+        let truths = Cells { truth: -1, ..Cells::new(first, 4, &[(3, 4)]) };
         let mut packed = [9; 3];
         // SAFETY: the cells are `memory`.
         unsafe {
@@ -236,7 +304,7 @@ mod tests {
         let mut shapes = Vec::new();
         for first in [100, 101, 103, 108] {
             for (length, rows, stride) in [(1, 4, 2), (2, 3, 4), (1, 3, 5), (9, 1, 9), (0, 2, 3)] {
-                shapes.push(cells(first, 1, &[(length, 1), (rows, stride)]));
+                shapes.push(Cells::new(first, 1, &[(length, 1), (rows, stride)]));
             }
         }
         let bytes = |cells: &Cells| -> BTreeSet<usize> {

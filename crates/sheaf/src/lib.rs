@@ -27,6 +27,7 @@ mod blocks;
 mod cells;
 mod connect;
 mod copies;
+mod destinations;
 mod device;
 pub mod drafts;
 mod exiting;
@@ -55,6 +56,8 @@ mod worker;
 pub use arguments::CallArguments;
 pub use background::{Buffers, Saving};
 pub use blocks::{ensure_room_for_blocks, new_map};
+#[doc(hidden)]
+pub use cells::Cells;
 #[doc(hidden)]
 pub use device::is_on_device;
 pub use job::Job;

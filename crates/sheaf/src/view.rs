@@ -8,6 +8,7 @@ use std::marker::PhantomData;
 
 use sheaf_core::arrays::{Block, Element};
 
+use crate::cells::Cells;
 use crate::device::{REFUSAL, is_on_device};
 use crate::memory::Region;
 
@@ -70,7 +71,11 @@ pub struct View<'a> {
 }
 
 /// A block to be loaded where it is.
-pub struct ViewMut<'a>(pub(crate) View<'a>);
+pub struct ViewMut<'a> {
+    pub(crate) view: View<'a>,
+    /// If its memory is a copy, the cells that get its values after the load.
+    pub(crate) stands_for: Option<&'a [Cells]>,
+}
 
 impl<'a> View<'a> {
     /// `cells` are the block with its halo. If they do not fit it, the call fails on all ranks.
@@ -110,7 +115,10 @@ impl<'a> ViewMut<'a> {
     /// `cells` are the block with its halo. If they do not fit it, the call fails on all ranks.
     pub fn new<T: ArrayElement>(block: &'a Block, cells: &'a mut [T]) -> Self {
         let region = Region::new(cells.as_mut_ptr().cast(), size_of_val(cells));
-        Self(View { block, region, element: T::ELEMENT, cells: PhantomData })
+        Self {
+            view: View { block, region, element: T::ELEMENT, cells: PhantomData },
+            stands_for: None,
+        }
     }
 
     /// As [`Self::new`], for memory that another language holds.
@@ -118,6 +126,12 @@ impl<'a> ViewMut<'a> {
     /// # Safety
     /// The view's memory must be valid for writing too, and used by nothing else meanwhile.
     pub unsafe fn from_view(view: View<'a>) -> Self {
-        Self(view)
+        Self { view, stands_for: None }
+    }
+
+    /// Says that its memory is a copy, from which a binding will fill these `cells`.
+    #[doc(hidden)]
+    pub fn standing_for(self, cells: Option<&'a [Cells]>) -> Self {
+        Self { stands_for: cells, ..self }
     }
 }

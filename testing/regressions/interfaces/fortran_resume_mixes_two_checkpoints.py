@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-"""docs/resuming.md. A load hands its copies to add_fields before it reads what is lent. Only the lent array of the newest checkpoint is
-damaged, so the resume learns of that late. The copied field must then come from the earlier checkpoint too."""
+"""docs/resuming.md. Only the lent array of the newest checkpoint is damaged. The field that add_fields copies must then come from the
+earlier checkpoint too, and the model must never have been handed the damaged one's."""
 
 from compilers import build
-from kit import OK, SCRATCH, Folder, require, run, verdict
+from kit import OK, SCRATCH, Folder, run, verdict
 
 SOURCE = """
 module copied
@@ -46,5 +46,4 @@ for path in (folder.dir / "f.sheaf/2").rglob("*"):
             segment.seek(path.stat().st_size * 3 // 4)
             segment.write(b"rot")
 *found, runs = map(int, run(model, **folder.env).split())
-require(runs == 5, f"add_fields ran {runs} times, so the damage was not met after the first hand-over")
-verdict(found == [OK, 1, 1, 1, 1], f"(status, checkpoint, day, least and greatest cell) is {found}")
+verdict(found == [OK, 1, 1, 1, 1] and runs == 3, f"(status, checkpoint, day, least and greatest cell) is {found}, after {runs} runs")

@@ -5,6 +5,9 @@ use super::inventory::{Held, Holders};
 use super::{Array, Block, Contents, Inventory};
 use crate::Rank;
 
+const MAY_BE_LONGER: &str = "a rank's variable may have an assumed size, as t(0:*) has, which \
+    gfortran gives the upper bound -1. Declare its size, or give it other bounds";
+
 /// Who saves the cells of one array.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(super) enum Savers {
@@ -12,10 +15,11 @@ pub(super) enum Savers {
     One(Rank),
     /// Each rank saves its blocks.
     Holders,
-    /// Nobody can: some rank omits the array, its blocks leave a gap, and it has no fill value.
+    /// Nobody can: some rank omits the array, its blocks leave a gap, and it has no fill value. Or they
+    /// leave a gap, and one may be longer than it says.
     /// The ranks then find a cell of that gap, and refuse the save.
     Nobody {
-        /// Why it has no fill value.
+        /// Why the gap is refused.
         why: String,
     },
 }
@@ -38,8 +42,13 @@ impl Arrangement {
             let is_omitted = holders.ranks < inventory.ranks;
             savers.push(match holders.held {
                 Held::Whole { .. } => Savers::One(holders.lowest),
+                Held::InBlocks { cells, is_mapped: false, may_be_longer: true }
+                    if cells < array.cells() =>
+                {
+                    Savers::Nobody { why: MAY_BE_LONGER.to_owned() }
+                }
                 // Blocks that have enough cells and still leave a gap overlap, which fails the save.
-                Held::InBlocks { cells, is_mapped: false }
+                Held::InBlocks { cells, is_mapped: false, .. }
                     if is_omitted && cells < array.cells() =>
                 {
                     match fill_cell(array, inventory.contents.metadata()) {

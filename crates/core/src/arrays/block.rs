@@ -18,6 +18,7 @@ pub struct Block {
     halo_before: Vec<u64>,
     halo_after: Vec<u64>,
     is_replicated: bool,
+    pub(super) may_be_longer: bool,
     /// If it is held by a map: the map, and the axes through which its ids count.
     mapping: Option<(Map, Range<usize>)>,
 }
@@ -35,6 +36,7 @@ impl Block {
             halo_before: zeros.clone(),
             halo_after: zeros,
             is_replicated: true,
+            may_be_longer: false,
             mapping: None,
         }
     }
@@ -55,6 +57,12 @@ impl Block {
     /// In memory one axis, as long as the map, takes the place of those. Every other axis is whole.
     pub fn by_map(self, map: &Map, axes: Range<usize>) -> Self {
         Self { mapping: Some((map.clone(), axes)), is_replicated: false, ..self }
+    }
+
+    /// Says that the program may hold more cells than this has. A save must then cover its whole array.
+    #[doc(hidden)]
+    pub fn maybe_longer(self, may_be_longer: bool) -> Self {
+        Self { may_be_longer, ..self }
     }
 
     /// The bytes inside its halo, if it has one. The caller has seen [`Self::memory_bytes`] succeed.

@@ -40,6 +40,8 @@ pub(super) enum Held {
         cells: u64,
         /// Whether any is that of a map.
         is_mapped: bool,
+        /// Whether a rank may hold more cells than its block says, so that a gap would be a loss.
+        may_be_longer: bool,
     },
 }
 
@@ -69,9 +71,10 @@ impl Holders {
                 *dissenter = dissenter.iter().copied().chain(found).min();
             }
             (
-                Held::InBlocks { cells, is_mapped },
-                Held::InBlocks { cells: more, is_mapped: is_theirs_mapped },
+                Held::InBlocks { cells, is_mapped, may_be_longer },
+                Held::InBlocks { cells: more, is_mapped: is_theirs_mapped, may_be_longer: theirs },
             ) => {
+                *may_be_longer |= theirs;
                 *is_mapped |= is_theirs_mapped;
                 *cells = cells.saturating_add(more);
             }
@@ -122,7 +125,7 @@ impl Inventory {
         blocks: &[Block],
         value_of: impl Fn(usize) -> u128,
     ) -> Self {
-        let held = Held::InBlocks { cells: 0, is_mapped: false };
+        let held = Held::InBlocks { cells: 0, is_mapped: false, may_be_longer: false };
         let none = Holders { lowest: rank, ranks: 1, held };
         let mut holders = vec![none; contents.arrays.len()];
         for (index, block) in blocks.iter().enumerate() {
@@ -133,7 +136,8 @@ impl Inventory {
                 held if block.is_replicated() => {
                     *held = Held::Whole { value: value_of(index), dissenter: None };
                 }
-                Held::InBlocks { cells, is_mapped } => {
+                Held::InBlocks { cells, is_mapped, may_be_longer } => {
+                    *may_be_longer |= block.may_be_longer;
                     *is_mapped |= block.is_mapped();
                     *cells = cells.saturating_add(block.saved_cells());
                 }
@@ -184,8 +188,11 @@ impl Inventory {
     /// A digest of one rank's inventory, which leaves out its blocks.
     pub(super) fn likeness(&self) -> Digest {
         let value = |holders: &Holders| match holders.held {
-            Held::Whole { value, .. } => (Some(value), false),
-            Held::InBlocks { is_mapped, .. } => (None, is_mapped),
+            Held::Whole { value, .. } => (Some(value), false, None),
+            // Only the ranks' whole inventories show whether such an array is covered, so no two are alike.
+            Held::InBlocks { is_mapped, may_be_longer, .. } => {
+                (None, is_mapped, may_be_longer.then_some(self.lowest))
+            }
         };
         let values = Vec::from_iter(self.holders.iter().map(value));
         Digest::of_items([(&self.contents, values, self.guess, &self.survey)])

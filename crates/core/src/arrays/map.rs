@@ -4,15 +4,17 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use crate::digest::Digest;
-use crate::memory::NoMemory;
+use crate::memory::{NoMemory, try_vec};
 use crate::table::{BadPiece, Listed};
-use crate::{MAX_FILE_SIZE, Piece};
+use crate::{ByteRange, MAX_FILE_SIZE, Piece};
 
 /// The table of some ids, in which each cell counts as one byte. It is sorted and hashed once, however many
 /// arrays and calls use it.
 #[derive(Debug)]
 pub(crate) struct Runs {
     pub listed: Listed,
+    /// The places among the ids that are no padding, in order.
+    pub filled: Vec<ByteRange>,
     digest: Digest,
 }
 
@@ -33,8 +35,23 @@ impl Runs {
             Err(_) => Listed::default(),
         };
         listed.extents.share();
-        Ok(Self { listed, digest: Digest::of_bytes(bytemuck::cast_slice(ids)) })
+        Ok(Self {
+            listed,
+            filled: filled_places(ids)?,
+            digest: Digest::of_bytes(bytemuck::cast_slice(ids)),
+        })
     }
+}
+
+fn filled_places(ids: &[i64]) -> Result<Vec<ByteRange>, NoMemory> {
+    let stretches = ids.chunk_by(|id, next| (*id < 0) == (*next < 0)).scan(0, |place, stretch| {
+        let range = ByteRange::at(*place, stretch.len() as u64);
+        *place = range.end;
+        Some((stretch[0] >= 0).then_some(range))
+    });
+    let mut filled = try_vec(stretches.clone().flatten().count())?;
+    filled.extend(stretches.flatten());
+    Ok(filled)
 }
 
 impl PartialEq for Runs {

@@ -60,6 +60,17 @@ impl Rows {
         (!first.is_empty()).then(|| first.cover(self.last_row()))
     }
 
+    /// The memory of the first lap, in order, and for each step its count and its bytes there.
+    pub fn into_memory(self) -> (impl Iterator<Item = ByteRange>, Vec<(u64, u64)>) {
+        let Self { position, length, map, steps, .. } = self;
+        let count = map.as_ref().map_or(usize::from(length > 0), |runs| runs.filled.len());
+        let stretches = (0..count).map(move |at| {
+            let places = map.as_ref().map_or(ByteRange::at(0, 1), |runs| runs.filled[at]);
+            ByteRange::at(position + places.start * length, places.len() * length)
+        });
+        (stretches, steps.iter().map(|step| (step.count, step.in_memory)).collect())
+    }
+
     /// Each stretch, with its position in memory. Those of a box are in file order.
     pub fn pieces(&self) -> impl Iterator<Item = (Piece, u64)> + Clone + '_ {
         let lap: Arc<[_]> = match &self.map {

@@ -15,6 +15,9 @@ use crate::blocks::{ensure_room_for_blocks, invalid};
 use crate::log::log_error;
 use crate::{Buffers, Job, Saving, View, ViewMut};
 
+/// The Fortran module adds this to the type of a block that [may be longer](Block::maybe_longer).
+const MAY_BE_LONGER: c_int = 1 << 30;
+
 /// `sheaf_array`.
 #[repr(C)]
 pub(super) struct CArray {
@@ -59,7 +62,7 @@ impl CArray {
         if lacks_memory { Status::NoMemory } else { Status::Invalid }
     }
 
-    unsafe fn block(&self) -> Result<Block, String> {
+    pub(super) unsafe fn block(&self) -> Result<Block, String> {
         // SAFETY: the header requires a terminated string, if anything.
         let name = unsafe { text(self.name, "array name") }?;
         if !self.refusal.is_null() {
@@ -68,13 +71,15 @@ impl CArray {
             return Err(format!("its array {name} {why}"));
         }
         let unknown = |what, value| format!("its array {name} cannot have {what} {value}");
-        let element = element(self.element).ok_or_else(|| unknown("type", self.element))?;
+        let element =
+            element(self.element & !MAY_BE_LONGER).ok_or_else(|| unknown("type", self.element))?;
         let order = [Order::C, Order::Fortran].get(self.order as usize);
         let order = *order.ok_or_else(|| unknown("order", self.order))?;
         let shape = self.shape.get(..self.axes as usize);
         let shape = shape.ok_or_else(|| unknown("a count of axes of", self.axes))?;
         let axes = shape.len();
         let block = Block::whole(name, element, order, shape)
+            .maybe_longer(self.element & MAY_BE_LONGER != 0)
             .halo(&self.halo_before[..axes], &self.halo_after[..axes]);
         if self.replicated != 0 || axes == 0 {
             return Ok(block);

@@ -3,19 +3,23 @@
 //!
 //! Only `sheaf_fortran_fail` and `sheaf_fortran_refuse` change what `sheaf_last_error` gives.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::collections::BTreeSet;
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::ptr;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
+use parking_lot::Mutex;
 use sheaf_core::comm::Failure;
 use sheaf_core::{SheafError, Status};
 use sheaf_export::c_function;
 use sheaf_net::{ensure_room, is_static};
 
+use super::arrays::CArray;
 use super::convert::{exclusive, guarded, text, the_job};
 use crate::Job;
 use crate::cells::{Cells, MOST_AXES, find_sharing};
 use crate::copies::{Deliver, Delivery};
+use crate::destinations::filled_cells;
 use crate::device::is_on_device;
 use crate::unwind::catch_panic;
 
@@ -115,6 +119,45 @@ unsafe extern "C" fn sheaf_fortran_unpack(cells: &Cells, packed: *mut u8, bytes:
     (bytes > 0 && unpack()).into()
 }
 
+/// As `sheaf_fortran_unpack`, from the `copy` of a block with a map, whose padding is left alone.
+#[c_function(on_panic = 1)]
+unsafe extern "C" fn sheaf_fortran_unpack_mapped(
+    cells: &Cells,
+    block: &CArray,
+    copy: *mut u8,
+) -> c_int {
+    // SAFETY: the block is one that the call in progress has loaded.
+    let Ok(block) = (unsafe { block.block() }) else { return 1 };
+    let packed_width = if cells.truth == 0 { cells.width } else { 1 };
+    let mut has_changed = false;
+    for filled in filled_cells(&block, copy.expose_provenance()) {
+        for (start, length) in filled.stretches() {
+            let offset = start - copy.addr();
+            let mut part =
+                Cells { first: cells.first + offset / packed_width * cells.width, ..*cells };
+            part.extents[0] = length / packed_width;
+            // SAFETY: the variable is alive, and has its cells in a row, as the copy has.
+            has_changed |=
+                unsafe { part.unpack(std::slice::from_raw_parts_mut(copy.add(offset), length)) };
+        }
+    }
+    has_changed.into()
+}
+
+/// A lasting copy of the name of a dimension. A model has few such names, and may lend thousands of variables on
+/// its stack, which would have to leave room for eight of the longest.
+#[c_function(on_panic = ptr::null())]
+unsafe extern "C" fn sheaf_fortran_keep_name(name: *const c_char) -> *const c_char {
+    static NAMES: Mutex<BTreeSet<CString>> = Mutex::new(BTreeSet::new());
+    // SAFETY: the module gives a terminated string.
+    let name = unsafe { CStr::from_ptr(name) };
+    let mut names = NAMES.lock();
+    if !names.contains(name) {
+        names.insert(name.to_owned());
+    }
+    names.get(name).map_or(ptr::null(), |kept| kept.as_ptr())
+}
+
 /// Stores in `pair` the places, from 1, of two of `all` that share memory although one `needs_own`, or
 /// zeros. Gives a status.
 #[c_function]
@@ -124,7 +167,7 @@ unsafe extern "C" fn sheaf_fortran_find_sharing(
     count: usize,
     pair: &mut [usize; 2],
 ) -> c_int {
-    if ensure_room(count.saturating_mul(size_of::<Cells>())).is_err() {
+    if ensure_room(count.saturating_mul(2 * size_of::<Cells>())).is_err() {
         return Status::NoMemory as c_int;
     }
     // SAFETY: the module gives two lists of `count`, which is not 0.
@@ -151,7 +194,7 @@ unsafe extern "C" fn sheaf_fortran_reserve(job: *mut Job, bytes: usize) -> *mut 
     room.flatten().unwrap_or(ptr::null_mut())
 }
 
-/// Has this call's load run `deliver` once its copies are filled, and before it fills anything else.
+/// Has this call's load run `deliver` once all its blocks are filled.
 #[c_function]
 unsafe extern "C" fn sheaf_fortran_deliver_by(
     job: *mut Job,

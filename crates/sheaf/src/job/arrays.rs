@@ -1,15 +1,15 @@
 //! Saving and loading named arrays, straight from and to the memory that holds them.
 //!
 //! A load has two collective steps. The first learns which checkpoint is meant and what it holds,
-//! and the second reads that very checkpoint or fails. If any rank has [copies](crate::copies), a step
-//! between them reads those.
+//! and the second reads that very checkpoint or fails. If any rank has [copies](crate::copies), a third step
+//! follows their hand-over.
 
 use sheaf_core::arrays::{Contents, Metadata, Rows};
-use sheaf_core::{Checkpoint, Outcome, Piece, Report, SheafError, Status};
+use sheaf_core::{Checkpoint, Outcome, Piece, SheafError, Status};
 
 use super::Job;
 use crate::blocks::{RankBlocks, call_with_rows};
-use crate::copies::Delivery;
+use crate::destinations::{digest, refuse_sharing};
 use crate::paging::lists_lacking;
 use crate::{CallArguments, Pinned, View, ViewMut};
 
@@ -57,7 +57,7 @@ impl Job {
 
     /// Loads blocks of the arrays of a checkpoint, or of the newest. Ranks may ask for different
     /// arrays, and for the same cells. If a name, type, order or shape is not that of the
-    /// checkpoint, no rank's memory is touched.
+    /// checkpoint, or two of a rank's blocks share the memory of a cell, no rank's memory is touched.
     pub fn load(
         &mut self,
         file: &str,
@@ -107,38 +107,33 @@ impl Job {
 
     /// As [`Self::load`], from a checkpoint that has been found already.
     pub fn load_pinned(&mut self, pinned: &Pinned, views: &mut [ViewMut<'_>]) -> Outcome {
-        let views = views.iter().map(|view| view.0);
-        let outcome = match std::mem::take(&mut self.any_rank_has_copies) {
-            true => self.load_copies_first(pinned, views),
-            false => self.load_rows(pinned, RankBlocks::new(views).rows_to_load(&pinned.arrays)),
-        };
+        let rows = RankBlocks::new(views.iter().map(|it| it.view)).rows_to_load(&pinned.arrays);
+        let rows = rows.and_then(|rows| refuse_sharing(views).map(|()| rows));
+        let any_rank_has_copies = std::mem::take(&mut self.any_rank_has_copies);
+        let mut outcome = self.load_rows(pinned, rows);
+        if any_rank_has_copies {
+            outcome = outcome.and_then(|report| self.hand_over(pinned, views).map(|()| report));
+        }
         self.loaded = outcome.is_ok().then(|| pinned.arrays.clone());
         outcome
     }
 
-    /// Loads this rank's copies, hands them over, and then loads its other blocks.
+    /// Hands over this rank's copies, once all its `views` have been loaded.
     ///
-    /// Handing over runs the application's code, which may fail, or write to those other blocks. So they
-    /// come last, in a step that also tells all ranks of such a failure.
-    fn load_copies_first<'a>(
-        &mut self,
-        pinned: &Pinned,
-        views: impl Iterator<Item = View<'a>> + Clone,
-    ) -> Outcome {
-        let rows_of = |job: &Self, is_copy: bool| {
-            let copies = &job.background.copies;
-            let chosen = views.clone().filter(|view| copies.contain(view.region) == is_copy);
-            RankBlocks::new(chosen).rows_to_load(&pinned.arrays)
-        };
-        // A block that does not fit the checkpoint must fail the call before any memory is touched.
-        let others = rows_of(self, false);
-        let copies = others.as_ref().map_err(Clone::clone).and_then(|_| rows_of(self, true));
-        let first = self.load_rows(pinned, copies)?;
-
+    /// That runs the application's code, which may fail, or write to the other blocks. So a last step tells all
+    /// ranks of such a failure, and loads again the blocks that have changed.
+    fn hand_over(&mut self, pinned: &Pinned, views: &[ViewMut<'_>]) -> Result<(), SheafError> {
         self.loaded = Some(pinned.arrays.clone());
-        let delivered = self.delivery.map_or(Ok(()), Delivery::run);
-        let last = self.load_rows(pinned, delivered.and(others))?;
-        Ok(Report { bytes: first.bytes + last.bytes, pieces: first.pieces + last.pieces, ..last })
+        let changed = self.delivery.map_or(Ok(Vec::new()), |delivery| {
+            let is_own = |view: &View<'_>| !self.background.copies.contain(view.region);
+            let own = views.iter().map(|it| it.view).filter(is_own);
+            let loaded = Vec::from_iter(own.map(|view| (view, digest(view))));
+            delivery.run()?;
+            let changed = loaded.into_iter().filter(|(view, before)| digest(*view) != *before);
+            let changed = Vec::from_iter(changed.map(|(view, _)| view));
+            RankBlocks::new(changed.into_iter()).rows_to_load(&pinned.arrays)
+        });
+        self.load_rows(pinned, changed).map(drop)
     }
 
     fn load_rows(&mut self, pinned: &Pinned, rows: Result<Vec<Rows>, SheafError>) -> Outcome {
