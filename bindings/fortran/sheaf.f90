@@ -473,6 +473,13 @@ module sheaf
       type(c_ptr), value :: copy
     end function
 
+    integer(c_int) function c_stored_axis(job, array, axis) bind(c, name="sheaf_fortran_stored_axis")
+      import
+      type(c_ptr), value :: job
+      character(kind=c_char), intent(in) :: array(*)
+      integer(c_int), value :: axis
+    end function
+
     type(c_ptr) function c_keep_name(name) bind(c, name="sheaf_fortran_keep_name")
       import
       character(kind=c_char), intent(in) :: name(*)
@@ -772,10 +779,20 @@ contains
     type(c_ptr), intent(out) :: bytes
     integer, intent(out) :: status
     logical :: has_no_gaps
+    character(len=120) :: why
     integer :: failure
     status = SHEAF_OK
     call locate(buffer, found, has_no_gaps)
     bytes = transfer(found%first, bytes)
+    ! A scalar may stand for the array that begins with it, and an assumed size is unknown.
+    if (rank(buffer) > 0) then
+      if (size(buffer, rank(buffer), c_size_t) /= -1 .and. sum(pieces%length) > packed_bytes(found)) then
+        write (why, "(a, i0, a, i0)") "its pieces have ", sum(pieces%length), " bytes, but its buffer has ", &
+          packed_bytes(found)
+        status = c_refuse(job%handle, c_text(why))
+        return
+      end if
+    end if
     if (has_no_gaps) return
     if (c_reach(found) == 0) then
       status = c_refuse(job%handle, c_text("its buffer is on a GPU; copy it to the host first"))
@@ -960,6 +977,7 @@ contains
   ! Attributes and the names of axes.
 
   ! The name of an array's axis, counted from 1, in the checkpoint that the last sheaf_load read.
+  ! The length of a text is no axis here.
   recursive subroutine sheaf_get_dimension(job, array, axis, name, status)
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: array
@@ -969,7 +987,8 @@ contains
     character(kind=c_char, len=256) :: found
     integer(c_size_t) :: count
     count = len(found)
-    status = c_get_dimension(job%handle, c_text(array), int(axis - 1, c_int), found, count)
+    status = c_get_dimension(job%handle, c_text(array), &
+      c_stored_axis(job%handle, c_text(array), int(axis - 1, c_int)), found, count)
     call put(name, "")
     if (status == SHEAF_OK) call put(name, found(:count - 1))
   end subroutine
@@ -1444,7 +1463,7 @@ contains
     bucket = bucket_of(new, size(layout%buckets))
     at = layout%buckets(bucket)
     do while (at /= 0)
-      if (replaces(given, layout%variables(at))) exit
+      if (replaces(given, origin, layout%variables(at))) exit
       at = layout%variables(at)%next
     end do
     if (at == 0) then
@@ -1458,12 +1477,15 @@ contains
     layout%variables(at) = new
   end subroutine
 
-  logical function replaces(given, old)
+  logical function replaces(given, origin, old)
     type(loan), intent(in) :: given
+    integer, intent(in) :: origin
     type(variable), intent(in) :: old
     replaces = is_same_block(old, given)
-    if (.not. replaces .or. old%has_served .or. .not. c_associated(old%array%data)) return
-    ! Two variables that are added for one call may load the same cells.
+    if (.not. replaces .or. .not. c_associated(old%array%data)) return
+    ! What a call lends or adds stands beside a sound static variable, which only another such replaces.
+    if (old%has_served .and. (origin == ADDED_ONCE .or. old%origin /= ADDED_ONCE .or. allocated(old%refusal))) return
+    ! Two variables that serve one call may load the same cells.
     replaces = c_associated(given%array%data, old%array%data)
   end function
 

@@ -9,6 +9,7 @@ use std::ptr;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use parking_lot::Mutex;
+use sheaf_core::arrays::{Contents, Element, Order};
 use sheaf_core::comm::Failure;
 use sheaf_core::{SheafError, Status};
 use sheaf_export::c_function;
@@ -156,6 +157,25 @@ unsafe extern "C" fn sheaf_fortran_keep_name(name: *const c_char) -> *const c_ch
         names.insert(name.to_owned());
     }
     names.get(name).map_or(ptr::null(), |kept| kept.as_ptr())
+}
+
+/// Which axis of the loaded `array` this `axis` is, if the length of its texts is not counted. It may be -1, for none.
+#[c_function(on_panic = -1)]
+unsafe extern "C" fn sheaf_fortran_stored_axis(
+    job: *mut Job,
+    array: *const c_char,
+    axis: c_int,
+) -> c_int {
+    // SAFETY: the module gives a job from `sheaf_join`, if anything, and a terminated string.
+    let (Ok(job), Ok(name)) = (unsafe { (the_job(job), text(array, "array name")) }) else {
+        return axis;
+    };
+    let mut arrays = job.loaded.iter().flat_map(Contents::iter).map(|(array, _)| array);
+    match arrays.find(|array| array.name == name).filter(|array| array.element == Element::Char) {
+        None => axis,
+        Some(texts) if axis < 0 || axis as usize + 1 >= texts.shape.len() => -1,
+        Some(texts) => axis + c_int::from(texts.order == Order::Fortran),
+    }
 }
 
 /// Stores in `pair` the places, from 1, of two of `all` that share memory although one `needs_own`, or
