@@ -35,6 +35,22 @@ NAdam's `mu_product` beside bfloat16, which the load undoes.
 
 **`Partial` is refused.** Its sum needs the process group, and rounds.
 
+## Loading without guesses
+
+Testers got six wrong states from a resume that succeeded. The worst came of ranks that saved different keys in one dictionary.
+
+| option | why not |
+| --- | --- |
+| an attribute for each rank, which says which keys it had | every rank's list would then differ, so each save of any job would send them all whole |
+| an array with a cell for each rank | the layout is needed before any cell is read, and earlier checkpoints have none |
+| take a list unless it is a subset of another | a rank that has exchanged one key for another still gets its neighbour's |
+| **take a list only if the state names a tensor that each other list lacks** | chosen. A pipeline's stages do. The program has then asked for that tensor by name |
+
+An object's `load_state_dict` may convert or ignore what it is given, and no flag says which. So the object is asked for its state again.
+Only the bits of real numbers are compared, since a data loader's generator may move on at once.
+
+`bindings/tests/torch_states.py` draws states that have all these shapes, and allows a refusal only where it has put in a reason for one.
+
 ## Beside dcp
 
 `bench/yardsticks/pytorch.py DIR --layers 4`, three times on an idle machine of 32 cores, with the `quick` build and PyTorch 2.13 for processors. 8 ranks save 2.5 GB in 108 tensors,

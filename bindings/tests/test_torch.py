@@ -28,6 +28,11 @@ class InAFolder(TorchTest):
         self.torchrun(6, f"{program} Saving")
         self.torchrun(4, f"{program} Restarting")
 
+    def test_random_states_come_back_exactly_or_are_refused(self):
+        program = Path(__file__).with_name("torch_states.py")
+        exact, refused = map(int, self.succeeds(f"sheaf run -n 3 -- {TORCH}/bin/python {program} 1 400").split())
+        self.assertTrue(exact > 200 and refused > 20, (exact, refused))
+
 
 class OnServers(TorchTest):
     def test_the_example_goes_on_with_other_ranks(self):

@@ -344,6 +344,21 @@ class Saving(Ranks):
         self.same(frozen(fresh.state_dict()), frozen(stepped.state_dict()))
         self.assertEqual(resume(job, "never saved", {"optimizer": fresh}), 0)
 
+    def test_a_tensor_can_grow_after_a_save_and_a_load(self):
+        state = {"t": torch.ones(2)}
+        save(job, "grows", 1, state)
+        resume(job, "grows", state)
+        self.assertEqual(state["t"].resize_(1000)[:2].tolist(), [1, 1])
+
+    def test_a_negated_view_does_not_lose_its_sign(self):
+        negated = torch.tensor([1 + 2j]).conj().imag
+        self.refused("negated view", lambda job: job.save("negated", 1, {"t": negated}))
+        save(job, "negated", 1, {"t": negated})
+        self.assertEqual(job.load("negated")["t"].tolist(), [-2])
+
+    def test_a_read_only_array_must_have_the_saved_values(self):
+        self.load_is_refused("read-only", {"t": np.ones(3)}, {"t": np.broadcast_to(np.zeros(3), 3)})
+
     def test_state_dictionaries_of_pytorchs_own_helper_are_saved(self):
         state = training("fsdp", 0)
         train(state)

@@ -4,6 +4,7 @@ import copy
 import json
 from collections import defaultdict
 from collections.abc import Callable, Mapping, MutableMapping
+from dataclasses import dataclass, replace
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -12,15 +13,29 @@ from torch.distributed.tensor import DTensor
 
 from .._arrays import Arrays
 from .._job import Checkpoint, Job
+from ._aliases import Filled
 from ._filling import Filling
+from ._holders import detached, parameters_of, set_state
 from ._state import DICTIONARIES, KEYS, SEQUENCES, VERSION, VERSION_NAME, PerRank, decode, dtype_named, has_state, name_of, state_of
 
 # Puts the plain values of a part of the state in place, and gives that part.
 Restore: TypeAlias = Callable[[], Any]
 
 
+@dataclass(frozen=True)
+class Leeway:
+    """How a part of the state may differ from the checkpoint, and how it is filled."""
+
+    # It is empty, or an object's, and so gets the tensors that it lacks.
+    may_gain: bool = False
+    # It is an optimizer's state, which an earlier step may not have had. Anywhere else a tensor would keep its old values.
+    may_lose: bool = False
+    # An earlier checkpoint may leave it alone, so a try at this one must not touch it.
+    waits: bool = False
+
+
 class Loader:
-    """In its methods `given` is what the state has under a name, or None. A part `is_open` if it may gain and lose tensors."""
+    """In its methods `given` is what the state has under a name, or None."""
 
     def __init__(self, job: Job, state: MutableMapping[Any, Any]) -> None:
         self.job, self.state = job, state
@@ -31,7 +46,7 @@ class Loader:
             raise TypeError(f"its state is a {type(self.state).__name__}, and must be a dictionary")
         if (version := found.attrs.get(VERSION_NAME)) != VERSION:
             raise ValueError(f"checkpoint {found.number} was not saved by {'this version of ' if version else ''}sheaf.torch")
-        self.found, self.filling = found, Filling()
+        self.found, self.filling, self.filled = found, Filling(), Filled()
         # Each list of keys that some rank's dictionary had.
         self.keys: dict[str, list[str]] = defaultdict(list)
         for attribute, keys in found.attrs.items():
@@ -39,43 +54,46 @@ class Loader:
                 self.keys[attribute.rpartition(KEYS)[0]].append(keys)
         # The parameter for each dictionary of an optimizer's state.
         self.parameters: dict[str, torch.Tensor] = {}
-        self.entries = {key: self._part(name_of("", key), given, False) for key, given in self.state.items()}
+        self.optimizer_states: set[str] = set()
+        self.entries = {key: self._part(name_of("", key), given, Leeway()) for key, given in self.state.items()}
         return self.filling.layout()
 
     def finish(self) -> None:
         self.filling.finish()
         self.state.update({key: restore() for key, restore in self.entries.items()})
 
-    def _part(self, name: str, given: Any, is_open: bool, parameter: torch.Tensor | None = None) -> Restore:
+    def _part(self, name: str, given: Any, leeway: Leeway, parameter: torch.Tensor | None = None) -> Restore:
         if name not in self.found.attrs:
             raise ValueError(f"it asks for {name}, which checkpoint {self.found.number} does not have")
         if has_state(given):
-            return self._holder(name, given)
+            return self._holder(name, given, leeway)
         kind, detail, *_ = json.loads(self.found.attrs[name])
         if kind == "ranks" and (isinstance(given, PerRank) or given is None):
-            return self._per_rank(name, given or PerRank(None), detail, is_open)
+            return self._per_rank(name, given or PerRank(None), detail, leeway)
         if kind in ("tensor", "dtensor", "ndarray") and given is None:
-            if not is_open:
+            if not leeway.may_gain:
                 raise ValueError(f"checkpoint {self.found.number} has the tensor {name}, but its state has none to fill")
-            given = self._new_tensor(name, kind, dtype_named(detail), parameter)
+            return self._tensor(name, self._new_tensor(name, kind, dtype_named(detail), parameter), dtype_named(detail), waits=False)
         if kind in ("tensor", "dtensor", "ndarray") and isinstance(given, torch.Tensor | np.ndarray):
-            return self._tensor(name, given, dtype_named(detail))
+            return self._tensor(name, given, dtype_named(detail), leeway.waits)
         if kind == "dict" and (isinstance(given, MutableMapping) or given is None):
-            return self._dictionary(name, given, detail, is_open)
+            return self._dictionary(name, given, detail, leeway)
         if kind in SEQUENCES and (type(given) in (list, tuple) or given is None):
-            return self._sequence(name, given, kind, detail, is_open)
-        if kind == "value" and (is_open or not _must_be_filled(given)):
+            return self._sequence(name, given, kind, detail, leeway)
+        # An object's tensor may have been a number, or None. But a list of them that was shorter has lost some.
+        is_replaceable = leeway.may_lose or (leeway.may_gain and isinstance(given, torch.Tensor | np.ndarray))
+        if kind == "value" and (is_replaceable or not _must_be_filled(given) or (leeway.may_gain and _is_as_long(given, detail))):
             value = decode(detail)
-            return lambda: _replaced(given, value)
+            return lambda: self._replaced(name, given, value)
         saved = "a PerRank" if kind == "ranks" else f"a {kind}"
         raise TypeError(f"its {name} is a {type(given).__name__}, but checkpoint {self.found.number} has {saved}")
 
-    def _tensor(self, name: str, given: Any, dtype: torch.dtype) -> Restore:
-        tensor = torch.from_numpy(given) if isinstance(given, np.ndarray) else given
-        asked, saved = (f"{it}{list(shape)}" for it, shape in [(tensor.dtype, tensor.shape), (dtype, self._shape(name))])
+    def _tensor(self, name: str, given: Any, dtype: torch.dtype, waits: bool) -> Restore:
+        own = f"torch.{given.dtype.name}" if isinstance(given, np.ndarray) else given.dtype
+        asked, saved = (f"{it}{list(shape)}" for it, shape in [(own, given.shape), (dtype, self._shape(name))])
         if asked != saved:
             raise ValueError(f"it asks for {name} as {asked}, but checkpoint {self.found.number} has {saved}")
-        self.filling.add(name, tensor)
+        self.filling.add(name, given, waits)
         return lambda: given
 
     def _shape(self, name: str) -> tuple[int, ...]:
@@ -95,95 +113,96 @@ class Loader:
             raise ValueError(f"its state has no DTensor to say how {name} is to be sharded; for an optimizer's, {advice}")
         return torch.empty(shape, dtype=dtype, device="cpu")
 
-    def _dictionary(self, name: str, given: MutableMapping[Any, Any] | None, kind: str, is_open: bool) -> Restore:
+    def _dictionary(self, name: str, given: MutableMapping[Any, Any] | None, kind: str, leeway: Leeway) -> Restore:
         if given is None and kind not in DICTIONARIES:
             raise TypeError(f"checkpoint {self.found.number} has {name} as a {kind}, so its state needs one to fill")
         into = DICTIONARIES[kind]() if given is None else given
-        is_open = is_open or (given is not None and not given)
+        is_empty = given is not None and not given
+        leeway = replace(leeway, may_gain=leeway.may_gain or is_empty, may_lose=leeway.may_lose or name in self.optimizer_states)
         keys = self._keys(name, into)
         for key in into.keys() - set(keys):
-            if not is_open and _must_be_filled(into[key]):
+            if not leeway.may_lose and _must_be_filled(into[key]):
                 raise ValueError(f"it asks for {name_of(name, key)}, which checkpoint {self.found.number} does not have")
-        items = {key: self._part(name_of(name, key), into.get(key), is_open, self.parameters.get(name)) for key in keys}
+        items = {key: self._part(name_of(name, key), into.get(key), leeway, self.parameters.get(name)) for key in keys}
 
         def restore() -> Any:
             values = {key: item() for key, item in items.items()}
-            into.clear()
+            if not isinstance(into, dict):
+                self.filled.claim(name, into, values)
+            filled = copy.copy(into) if self.filled.rival(name, into, values) else into
+            filled.clear()
             # A Counter's `update` would add.
-            MutableMapping.update(into, values)
-            return into
+            MutableMapping.update(filled, values)
+            return filled
 
         return restore
 
     def _keys(self, name: str, given: Mapping[Any, Any]) -> list[Any]:
+        """The keys to load. If ranks saved different ones, the checkpoint does not say which were this rank's."""
         lists = [[decode(key) for key in json.loads(keys)] for keys in self.keys[name]]
-        if any(set(keys) != set(lists[0]) for keys in lists):
-            lists = [keys for keys in lists if set(keys) == given.keys()]
-        if not lists:
-            raise ValueError(f"the ranks that saved {name} had different keys in it, and none had {list(given)[:8]}")
-        return lists[0]
+        own, saved = set(given), [set(keys) for keys in lists]
+        if all(keys == saved[0] for keys in saved):
+            return list(given) if list(given) in lists else lists[0]
+        # A stage of a pipeline shows which it is by tensors that no other had. Plain values come and go.
+        tensors = {key for key, item in given.items() if _must_be_filled(item)}
+        is_a_stage = own in saved and all(keys == own or tensors - keys for keys in saved)
+        if is_a_stage or own == set().union(*saved):
+            return list(given)
+        raise ValueError(
+            f"the ranks that saved {name} had different keys in it, and its {list(given)[:8]} do not show which were this rank's. "
+            "Wrap such a part in PerRank, or give it a name of its own on each rank. To load this one, ask for the keys of all ranks"
+        )
 
-    def _sequence(self, name: str, given: Any, kind: str, length: int, is_open: bool) -> Restore:
-        is_open = is_open or (given is not None and not given)
+    def _sequence(self, name: str, given: Any, kind: str, length: int, leeway: Leeway) -> Restore:
+        leeway = replace(leeway, may_gain=leeway.may_gain or (given is not None and not given))
         had = list(given or ())
-        if not is_open and _must_be_filled(had[length:]):
+        if not leeway.may_lose and _must_be_filled(had[length:]):
             raise ValueError(f"its {name} has {len(had)} items, but checkpoint {self.found.number} has {length}")
-        items = [self._part(name_of(name, index), had[index] if index < len(had) else None, is_open) for index in range(length)]
-        return lambda: _replaced(given, SEQUENCES[kind](item() for item in items))
+        items = [self._part(name_of(name, index), had[index] if index < len(had) else None, leeway) for index in range(length)]
+        return lambda: self._replaced(name, given, SEQUENCES[kind](item() for item in items))
 
-    def _per_rank(self, name: str, given: PerRank, ranks: int, is_open: bool) -> Restore:
+    def _replaced(self, name: str, given: Any, value: Any) -> Any:
+        """A list is changed in place, since the program may have another reference to it."""
+        if type(given) is list and type(value) is list and not self.filled.rival(name, given, value):
+            given[:] = value
+            return given
+        return value
+
+    def _per_rank(self, name: str, given: PerRank, ranks: int, leeway: Leeway) -> Restore:
         is_loaded = ranks == self.job.size
         if not is_loaded and not given.optional:
             raise ValueError(
                 f"{name} has a value for each of {ranks} ranks, but the job has {self.job.size}; leave it out, or make it optional"
             )
-        value = self._part(name_of(name, self.job.rank), given.value, is_open or given.value is None) if is_loaded else lambda: given.value
+        leeway = replace(leeway, may_gain=leeway.may_gain or given.value is None, waits=leeway.waits or given.optional)
+        value = self._part(name_of(name, self.job.rank), given.value, leeway) if is_loaded else lambda: given.value
 
         def restore() -> PerRank:
-            given.value, given.is_loaded = value(), is_loaded
+            restored = value()
+            self.filled.claim(name, given, restored)
+            given.value, given.is_loaded = restored, is_loaded
             return given
 
         return restore
 
-    def _holder(self, name: str, holder: Any) -> Restore:
-        parameters = {}
+    def _holder(self, name: str, holder: Any, leeway: Leeway) -> Restore:
         if isinstance(holder, torch.optim.Optimizer):
-            parameters = dict(enumerate(parameter for group in holder.param_groups for parameter in group["params"]))
-            self.parameters |= {name_of(name_of(name, "state"), index): parameter for index, parameter in parameters.items()}
-        state = self._part(name, _detached(state_of(holder)), is_open=not isinstance(holder, torch.nn.Module))
+            self.optimizer_states.add(states := name_of(name, "state"))
+            self.parameters |= {name_of(states, index): parameter for index, parameter in parameters_of(holder).items()}
+        state = self._part(name, detached(state_of(holder)), Leeway(may_gain=not isinstance(holder, torch.nn.Module), waits=leeway.waits))
 
         def restore() -> Any:
             loaded = state()
-            (holder.set_state if isinstance(holder, torch.Generator) else holder.load_state_dict)(loaded)
-            for index, parameter in parameters.items():
-                _undo_rounding(holder.state.get(parameter, {}), loaded.get("state", {}).get(index, {}))
+            self.filled.claim(name, holder, loaded)
+            set_state(name, holder, loaded)
             return holder
 
         return restore
 
 
-def _detached(state: Any) -> Any:
-    """An object's state in dictionaries and lists of its own, so that only `load_state_dict` changes the object's."""
-    if isinstance(state, dict):
-        copied = copy.copy(state)
-        MutableMapping.update(copied, {key: _detached(value) for key, value in state.items()})
-        return copied
-    return [_detached(item) for item in state] if type(state) is list else state
-
-
-def _undo_rounding(state: dict[Any, Any], loaded: Mapping[Any, Any]) -> None:
-    """An optimizer's `load_state_dict` converts its tensors to their parameter's type."""
-    for key, value in loaded.items():
-        if isinstance(value, torch.Tensor) and isinstance(state.get(key), torch.Tensor) and state[key].dtype != value.dtype:
-            state[key] = value.to(state[key].device)
-
-
-def _replaced(given: Any, value: Any) -> Any:
-    """A list is changed in place, since the program may have another reference to it."""
-    if type(given) is list and type(value) is list:
-        given[:] = value
-        return given
-    return value
+def _is_as_long(given: Any, encoded: Any) -> bool:
+    saved = decode(encoded)
+    return type(given) in (list, tuple) and type(saved) in (list, tuple) and len(given) <= len(saved)
 
 
 def _must_be_filled(given: Any) -> bool:

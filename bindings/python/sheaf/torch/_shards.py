@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from functools import lru_cache
 from typing import TypeAlias
 
+import torch
 from torch.distributed.device_mesh import DeviceMesh
 from torch.distributed.tensor import DTensor, Partial, Replicate, Shard
 from torch.distributed.tensor.placement_types import _StridedShard
@@ -125,15 +126,30 @@ class Place:
     @classmethod
     def of(cls, mesh: DeviceMesh) -> "Place":
         root = mesh._get_root_mesh()
-        stage, ranks = root.mesh, mesh.mesh
-        if _PIPELINE in (root.mesh_dim_names or ()):
-            dimension = root.mesh_dim_names.index(_PIPELINE)
-            stage = stage.select(dimension, root.get_coordinate()[dimension])
+        stage, ranks = _stage_in(root), mesh.mesh
         if not set(ranks.flatten().tolist()) <= set(stage.flatten().tolist()):
             stage = root.mesh
         first = int(stage.min())
         family = digest(f"{first} {(ranks - ranks.min()).tolist()}")[:8]
         return cls(ranks.numel() < stage.numel(), int(ranks.min()) == first, family)
+
+
+def _stage_in(root: DeviceMesh) -> torch.Tensor:
+    """The ranks of this rank's stage of the pipeline, which are all if there is none."""
+    if _PIPELINE in (root.mesh_dim_names or ()):
+        dimension = root.mesh_dim_names.index(_PIPELINE)
+        return root.mesh.select(dimension, root.get_coordinate()[dimension])
+    # A mesh that was unflattened from the root leaves only its groups there, each with the name of its dimension.
+    groups = [group for group in getattr(root, "_pg_registry", {}).values() if group.group_desc == f"mesh_{_PIPELINE}"]
+    pipelines = {tuple(torch.distributed.get_process_group_ranks(group)) for group in groups}
+    ranks = root.mesh.flatten()
+    if len(pipelines) != 1:
+        return ranks
+    listed = ranks.tolist()
+    places = sorted(map(listed.index, pipelines.pop()))
+    stride = places[1] - places[0] if len(places) > 1 else 1
+    stages = torch.arange(len(listed), device=ranks.device) // stride % len(places)
+    return ranks[stages == stages[listed.index(torch.distributed.get_rank())]]
 
 
 def replicas_of(name: str, tensor: DTensor, place: Place) -> tuple[str | None, bool]:

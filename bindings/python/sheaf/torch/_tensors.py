@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from typing import Any
 
+import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch.distributed._functional_collectives import AsyncCollectiveTensor
@@ -18,7 +19,7 @@ _IN_NUMPY = {
     *(f"{sign}int{bits}" for sign in ("", "u") for bits in (8, 16, 32, 64)),
 }
 _IN_SHEAF = {"bfloat16", "float8_e4m3fn", "float8_e5m2"}
-_INTEGERS = {1: torch.uint8, 2: torch.int16, 4: torch.int32, 8: torch.int64}
+_INTEGERS = {1: "uint8", 2: "int16", 4: "int32", 8: "int64"}
 # In words. It is odd, so that flips of every word's top bit do not cancel.
 _CHECKSUM_ROW = 1021
 
@@ -51,10 +52,28 @@ def bits(local: torch.Tensor) -> torch.Tensor:
     return cells.as_strided([cells.numel()], [1]).view(torch.uint8)
 
 
+def same_bits(name: str, one: torch.Tensor, other: torch.Tensor) -> bool:
+    """Whether this rank has the same cells of both."""
+    one, other = local_of(name, one), local_of(name, other)
+    if (one.dtype, one.shape) != (other.dtype, other.shape):
+        return False
+    places = [(it.device, it.data_ptr(), it.stride(), it.is_conj(), it.is_neg()) for it in (one, other)]
+    return places[0] == places[1] or bool(torch.equal(bits(one), bits(other).to(one.device)))
+
+
+class _Memory:
+    """A dense tensor on the host, for numpy. PyTorch's own `numpy()` would keep it from ever being resized."""
+
+    def __init__(self, host: torch.Tensor, dtype: np.dtype[Any]) -> None:
+        self.host = host
+        self.__array_interface__ = {"version": 3, "shape": tuple(host.shape), "typestr": dtype.str, "data": (host.data_ptr(), False)}
+
+
 def as_numpy(local: torch.Tensor) -> NDArray[Any]:
     """This copies only a tensor that is on a device or not dense. A type that Sheaf lacks becomes integers."""
     host, element = dense(local).cpu(), dtype_name(local.dtype)
-    cells: NDArray[Any] = (host if element in _IN_NUMPY else host.view(_INTEGERS[host.element_size()])).numpy()
+    dtype = np.dtype(element if element in _IN_NUMPY else _INTEGERS[host.element_size()])
+    cells = np.asarray(_Memory(host, dtype)) if host.numel() else np.empty(host.shape, dtype)
     return cells.view(dtype_of(element)) if element in _IN_SHEAF else cells
 
 
