@@ -177,6 +177,46 @@ class Python(ClusterTest):
         self.job.load_into("f", {"a": [sheaf.Block(room[:, ::2], (2, 4), map=cells, axis=1) for cells in maps]})
         assert_equal(room[:, ::2], whole)
 
+    def test_a_load_into_shared_memory_is_refused_and_touches_none(self):
+        self.job.save("f", 1, {"a": np.arange(4.0), "b": -np.arange(4.0)})
+        cells = np.full(8, 9.0)
+        padded = sheaf.Block(cells[::2], [4], map=sheaf.Map([0, -1, -1, 1]))
+        for a, b in [
+            (cells[:4], cells[:4]),
+            (cells[:4], sheaf.Block(cells[3:7], [4], [0])),
+            (cells[::2], cells[4:]),
+            (cells[::-2], cells[1::2]),
+            (cells[:4].view(">f8"), cells[3:7]),
+            (padded, cells[3:7]),
+            (np.lib.stride_tricks.as_strided(cells, [4], [0]), np.zeros(4)),
+        ]:
+            for load in self.job.load_into, self.job.resume:
+                self.assertRaisesRegex(sheaf.Invalid, "shares? memory", load, "f", {"a": a, "b": b})
+        assert_array_equal(cells, 9)
+        self.job.resume("f", {"a": cells[::2], "b": cells[::-2]})
+        assert_array_equal(cells, [0, -3, 1, -2, 2, -1, 3, 0])
+        self.job.resume("f", {"a": padded, "b": cells[1:5]})
+        assert_array_equal(cells, [0, 0, -1, -2, -3, -1, 1, 0])
+
+    def test_an_empty_list_stands_for_no_array(self):
+        self.assertRaisesRegex(sheaf.Invalid, "empty list", self.job.save, "f", 1, {"a": []})
+        self.job.save("f", 1, {"a": 1})
+        self.assertEqual(self.job.load_into("f", {"a": []}), 1)
+        self.assertRaisesRegex(sheaf.Invalid, "asks for b", self.job.load_into, "f", {"b": []})
+
+    def test_python_that_runs_within_a_resume_may_call_the_job(self):
+        self.job.begin_save("f", 1, {"a": 1})
+
+        def layout_for(_):
+            self.job.saving.wait()
+            self.assertRaisesRegex(sheaf.Invalid, "within a resume", self.job.save, "f", 2, {"a": 2})
+            self.assertRaisesRegex(sheaf.Invalid, "within a resume", self.job.should_stop)
+            return {}
+
+        self.assertEqual(self.job._resume_with("f", layout_for), 1)
+        self.assertRaisesRegex(sheaf.Invalid, "been left", self.job._resume_with, "f", lambda _: self.job.leave() or {})
+        self.assertRaisesRegex(sheaf.Invalid, "been left", self.job.checkpoints, "f")
+
     def test_a_path_serves_as_a_name(self):
         name, cells = Path("run") / "f", np.zeros(2)
         sheaf.save(name, 1, {"a": np.ones(2)})

@@ -9,7 +9,7 @@ import numpy as np
 from . import _native
 from ._map import Map, native_mapping
 from ._metadata import Attrs, PlainMetadata, plain_attrs, plain_dims
-from ._staging import Cells, Order, Staged, as_numpy
+from ._staging import Cells, Order, Staged, Strided, as_numpy
 from ._types import CHAR, dtype_of, element_of, text_length, with_fastest, without_fastest
 
 
@@ -89,16 +89,36 @@ class NativeBlock(NamedTuple):
     memory: memoryview
     staged: Staged
     mapping: tuple[_native.Map, int, int] | None = None
+    stands_for: list[Strided] | None = None
 
 
 Described: TypeAlias = NativeBlock | _native.PlainBlock
 
 
-def describe(arrays: Arrays, stored: Callable[[], Mapping[str, Stored]] = dict) -> list[Described]:
+def describe(arrays: Arrays, stored: Callable[[], Mapping[str, Stored]] | None = None) -> list[Described]:
     """The blocks for a save, or for a load from the arrays that `stored` gives."""
     listed = list(_one_by_one(arrays))
     _native.ensure_room_for_blocks(len(listed))
-    return [_plain(name, value) or _block(name, value, stored()) for name, value in listed]
+    if stored is None:
+        return [_plain(name, value) or _block(name, value, {}) for name, value in listed]
+    for name in without_blocks(arrays):
+        if name not in stored():
+            raise ValueError(f"it asks for {name}, which the checkpoint does not have")
+    return [_plain(name, value) or _to_fill(_block(name, value, stored())) for name, value in listed]
+
+
+def without_blocks(arrays: Arrays) -> list[str]:
+    """The names for which this rank gives an empty list."""
+    return [name for name, value in arrays.items() if isinstance(value, _LISTS) and not value]
+
+
+def _to_fill(block: NativeBlock) -> NativeBlock:
+    """The library refuses a load into shared memory, and so must know what a copy stands for."""
+    stands_for = block.staged.destinations()
+    if stands_for is None:
+        return block
+    _native.ensure_room_for_blocks(len(stands_for))
+    return block._replace(stands_for=stands_for)
 
 
 def hand_back(blocks: list[Described]) -> None:

@@ -19,7 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _native
-from ._arrays import Arrays, Described, Stored, describe, describe_metadata, hand_back, stored_array
+from ._arrays import Arrays, Described, Stored, describe, describe_metadata, hand_back, stored_array, without_blocks
 from ._errors import Error, Expired, Invalid, NotCommitted
 from ._metadata import Attrs, numpy_attrs
 
@@ -135,7 +135,7 @@ class Job:
         """
 
         def save() -> None:
-            self._job.save(os.fspath(file), checkpoint, describe(arrays), describe_metadata(arrays, attrs))
+            self._job.save(os.fspath(file), checkpoint, self._blocks_to_save(arrays), describe_metadata(arrays, attrs))
 
         self._together(save)
 
@@ -154,7 +154,7 @@ class Job:
         """
         before, _ = self._job.progress
         try:
-            blocks, metadata = describe(arrays), describe_metadata(arrays, attrs)
+            blocks, metadata = self._blocks_to_save(arrays), describe_metadata(arrays, attrs)
             return Saving(self._job.begin_save(os.fspath(file), checkpoint, blocks, metadata, snapshot))
         except BaseException as error:
             if self._job.progress[0] != before:
@@ -165,6 +165,11 @@ class Job:
             with suppress(Error):
                 self._job.begin_refusal(*_refusal(error))
             raise
+
+    def _blocks_to_save(self, arrays: Arrays) -> list[Described]:
+        if self.size == 1 and (names := without_blocks(arrays)):
+            raise ValueError(f"its array {names[0]} is an empty list of blocks, and no other rank has any")
+        return describe(arrays)
 
     @property
     def saving(self) -> Saving | None:
@@ -227,24 +232,14 @@ class Job:
         return self._resume_with(file, lambda _: layout)
 
     def _resume_with(self, file: Name, layout_for: Callable[[Checkpoint], Arrays]) -> int:
-        interruptions: list[BaseException] = []
         blocks: list[Described] = []
 
         def blocks_for(found: _native.Pinned) -> list[Described]:
-            try:
-                checkpoint = Checkpoint(found)
-                blocks[:] = describe(layout_for(checkpoint), lambda: checkpoint.arrays)
-            except (KeyboardInterrupt, SystemExit) as interruption:
-                interruptions.append(interruption)
-                raise ValueError(_refusal(interruption)[0]) from interruption
+            checkpoint = Checkpoint(found)
+            blocks[:] = describe(layout_for(checkpoint), lambda: checkpoint.arrays)
             return blocks
 
-        try:
-            number = self._together(lambda: self._job.resume(os.fspath(file), blocks_for))
-        finally:
-            # Ctrl-C, or an exit, comes out as itself, so that the program does not run on.
-            if interruptions:
-                raise interruptions[0]
+        number = self._together(lambda: self._job.resume(os.fspath(file), blocks_for))
         hand_back(blocks)
         return number
 
@@ -308,13 +303,25 @@ class Job:
     def _with_found(self, file: Name, checkpoint: int | None, call: Callable[[Checkpoint], T]) -> T:
         """Finds a checkpoint for a call. If the newest expires before that, finds it again."""
         expiry: str | None = None
+        interruption: BaseException | None = None
+
+        def find() -> _native.Pinned:
+            nonlocal interruption
+            before, _ = self._job.progress
+            try:
+                return self._job.pin(os.fspath(file), checkpoint)
+            except BaseException as error:
+                # After a call that has succeeded, only a signal's handler raises.
+                if self._job.progress == (before + 1, 0):
+                    interruption = error
+                raise
 
         def find_and_call() -> T:
             nonlocal expiry
             tries = 0
             while True:
                 tries += 1
-                found = Checkpoint(self._job.pin(os.fspath(file), checkpoint))
+                found = Checkpoint(find())
                 before, _ = self._job.progress
                 try:
                     return call(found)
@@ -333,8 +340,10 @@ class Job:
 
         try:
             return self._together(find_and_call, others_go_on)
-        except (Invalid, NotCommitted) as error:
-            if expiry is None:
+        except Error as error:
+            if interruption is not None:
+                raise interruption from None
+            if expiry is None or not isinstance(error, Invalid | NotCommitted):
                 raise
             # These say that no memory was touched, but the try that expired may have filled some.
             raise Expired(f"{expiry}, and then: {error}") from error

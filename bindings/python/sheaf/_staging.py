@@ -1,5 +1,6 @@
 """What a program may give as an array, and the copy that stands in for one that is not plain memory."""
 
+import itertools
 from dataclasses import dataclass
 from typing import Any, Literal, Protocol, TypeAlias
 
@@ -9,6 +10,8 @@ from numpy.typing import NDArray
 Order: TypeAlias = Literal["C", "F"]
 # An index of the cells that a load fills, which leaves out a halo, or a map's padding.
 Interior: TypeAlias = tuple[slice | NDArray[np.bool_], ...]
+# The address of some cells, the bytes of each, and the extent and the stride of each axis.
+Strided: TypeAlias = tuple[int, int, list[tuple[int, int]]]
 
 
 class HasDLPack(Protocol):
@@ -30,6 +33,9 @@ def as_numpy(name: str, data: Any) -> NDArray[Any]:
         return np.asarray(data)
     if isinstance(data, np.ndarray) or not hasattr(data, "__dlpack__"):
         raise TypeError(f"its array {name} is of type {type(data).__name__}, not a plain array")
+    # PyTorch's DLPack would drop the sign that such a view puts on its cells.
+    if getattr(data, "is_neg", bool)():
+        raise TypeError(f"its array {name} is a negated view; give its resolve_neg()")
     try:
         return np.from_dlpack(data)
     except (BufferError, RuntimeError, TypeError) as error:
@@ -58,7 +64,20 @@ class Staged:
         """The bytes of the cells."""
         return self.cells.ravel("K").view(np.uint8).data
 
+    def destinations(self) -> list[Strided] | None:
+        """The cells that `hand_back` fills, unless a load fills them itself."""
+        if self.cells is self.original:
+            return None
+        indices = [[index] if isinstance(index, slice) else _runs(index) for index in self.interior]
+        views = (self.original[index] if index else self.original for index in itertools.product(*indices))
+        return [(view.ctypes.data, view.itemsize, list(zip(view.shape, view.strides, strict=True))) for view in views]
+
     def hand_back(self) -> None:
         """Follows a load. Halo and padding are left alone, since they may be the cells of another block."""
         if self.cells is not self.original:
             self.original[self.interior] = self.cells[self.interior]
+
+
+def _runs(is_chosen: NDArray[np.bool_]) -> list[slice]:
+    edges = np.flatnonzero(np.diff(is_chosen, prepend=False, append=False)).tolist()
+    return [slice(first, end) for first, end in zip(edges[::2], edges[1::2], strict=True)]

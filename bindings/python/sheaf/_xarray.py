@@ -73,6 +73,17 @@ def _indices(at: int | slice | NDArray[np.int64], length: int) -> Indices:
     return range(index, index + 1)
 
 
+def _as_cells(value: Any, dtype: np.dtype[Any]) -> Any:
+    """Each number of an attribute as the nearest cell, unless that would make it infinite or zero. It then matches no cell."""
+    numbers = np.asarray(value)
+    if numbers.dtype.kind not in "iufc":
+        return value
+    with np.errstate(over="ignore", under="ignore"):
+        cells = numbers.astype(dtype)
+    is_held = (np.isfinite(cells) == np.isfinite(numbers)) & ((cells == 0) == (numbers == 0))
+    return (cells if is_held.all() else np.where(is_held, cells, numbers))[()]
+
+
 class _Store(AbstractDataStore):
     def __init__(self, location: str | None, checkpoint: Checkpoint) -> None:
         self._location, self._checkpoint = location, checkpoint
@@ -99,7 +110,7 @@ class _Store(AbstractDataStore):
         elif stored.dtype.kind in "fc":
             # Attributes are float64, and a fill value such as 1e20 would match no float32 cell.
             for key in attrs.keys() & {"_FillValue", "missing_value"}:
-                attrs[key] = np.asarray(attrs[key], stored.dtype)[()]
+                attrs[key] = _as_cells(attrs[key], stored.dtype)
         return xr.Variable(dims, cells, attrs, encoding)
 
 

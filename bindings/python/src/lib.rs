@@ -13,10 +13,10 @@ use std::path::PathBuf;
 
 use parking_lot::Mutex;
 use pyo3::buffer::{PyBuffer, PyUntypedBuffer};
-use pyo3::exceptions::{PyMemoryError, PyValueError};
+use pyo3::exceptions::{PyException, PyMemoryError, PyValueError};
 use pyo3::prelude::*;
 use sheaf::{
-    Block, Buffers, Checkpoint, Element, Location, Order, Outcome, Piece, Rank, Settings,
+    Block, Buffers, Cells, Checkpoint, Element, Location, Order, Outcome, Piece, Rank, Settings,
     SheafError, Status, View, ViewMut,
 };
 
@@ -58,7 +58,12 @@ struct NativeBlock {
     /// A map, and the first and the end of the axes through which its ids count.
     mapping: Option<(Py<Map>, usize, usize)>,
     memory: PyBuffer<u8>,
+    /// If a load fills a copy, the cells that get its values.
+    stands_for: Option<Vec<Strided>>,
 }
+
+/// The address of some cells, the bytes of each, and the extent and the stride of each axis.
+type Strided = (usize, usize, Vec<(usize, isize)>);
 
 impl NativeBlock {
     fn block(&self) -> PyResult<Block> {
@@ -89,6 +94,12 @@ impl Described {
         }
     }
 
+    fn stands_for(&self) -> Option<Vec<Cells>> {
+        let Self::Other(other) = self else { return None };
+        let cells = |(first, width, axes): &Strided| Cells::new(*first, *width, axes);
+        Some(other.stands_for.as_ref()?.iter().map(cells).collect())
+    }
+
     fn memory(&self) -> &PyUntypedBuffer {
         match self {
             Self::Plain(plain) => &plain.get().memory,
@@ -112,10 +123,18 @@ fn with_views<T>(
     call(views.collect::<PyResult<_>>()?)
 }
 
-/// The `views` must have been made for writing.
-fn to_fill(views: Vec<View<'_>>) -> Vec<ViewMut<'_>> {
-    // SAFETY: the memory can be written, and the caller is told to leave it alone.
-    views.into_iter().map(|view| unsafe { ViewMut::from_view(view) }).collect()
+/// Gives `call` views by which a load fills `arrays`.
+fn with_views_to_fill<T>(
+    arrays: &[Described],
+    call: impl FnOnce(&mut [ViewMut<'_>]) -> PyResult<T>,
+) -> PyResult<T> {
+    let originals = Vec::from_iter(arrays.iter().map(Described::stands_for));
+    with_views(arrays, true, |views| {
+        // SAFETY: the memory can be written, and the caller is told to leave it alone.
+        let views = views.into_iter().map(|view| unsafe { ViewMut::from_view(view) });
+        let views = views.zip(&originals).map(|(view, cells)| view.standing_for(cells.as_deref()));
+        call(&mut Vec::from_iter(views))
+    })
 }
 
 fn writable_bytes(buffer: &mut PyBuffer<u8>) -> PyResult<&mut [u8]> {
@@ -205,6 +224,47 @@ struct JoinedJob {
     lent: Vec<Described>,
 }
 
+/// What the job's lock guards. No Python code runs while that is held, since it may call the job, as a
+/// signal's handler does.
+enum State {
+    Joined(Box<JoinedJob>),
+    /// A resume has taken the job out, since it runs Python code between its steps.
+    Resuming {
+        last_save: Option<sheaf::Saving>,
+        /// That code has left the job, which the resume is to carry out.
+        is_left: bool,
+    },
+    Left,
+}
+
+fn has_been_left() -> SheafError {
+    Status::Invalid.because("the job has been left")
+}
+
+impl State {
+    fn joined(&mut self) -> Result<&mut JoinedJob, SheafError> {
+        match self {
+            Self::Joined(joined) => Ok(joined),
+            Self::Resuming { is_left: false, .. } => {
+                Err(Status::Invalid
+                    .because("the job is within a resume, and makes one call at a time"))
+            }
+            _ => Err(has_been_left()),
+        }
+    }
+
+    /// Puts `next` in the place of a job that is joined, and gives that.
+    fn take_for(&mut self, next: Self) -> Option<JoinedJob> {
+        match std::mem::replace(self, next) {
+            Self::Joined(joined) => Some(*joined),
+            other => {
+                *self = other;
+                None
+            }
+        }
+    }
+}
+
 /// How far a rank has come. An exception does not tell: a signal's handler may raise one at any time.
 #[derive(Clone, Copy, Default, IntoPyObject)]
 struct Progress(
@@ -220,7 +280,7 @@ struct Job {
     rank: u32,
     #[pyo3(get)]
     size: u32,
-    joined: Mutex<Option<JoinedJob>>,
+    state: Mutex<State>,
     progress: Mutex<Progress>,
     /// How often it has entered `should_stop`, which is not one of those calls.
     polls: Mutex<u64>,
@@ -232,7 +292,7 @@ impl Drop for Job {
     fn drop(&mut self) {
         // Dropping it would wait for threads that only the parent has.
         if self.is_in_forked_child() {
-            std::mem::forget(self.joined.get_mut().take());
+            std::mem::forget(self.state.get_mut().take_for(State::Left));
         }
     }
 }
@@ -245,11 +305,11 @@ impl Job {
         sheaf::log_to_stderr();
         let job = py.detach(|| sheaf::Job::join_with(&settings()?)).map_err(raise)?;
         let (rank, size) = (job.rank().0, job.size());
-        let joined = Mutex::new(Some(JoinedJob { job, lent: Vec::new() }));
+        let state = Mutex::new(State::Joined(Box::new(JoinedJob { job, lent: Vec::new() })));
         Ok(Self {
             rank,
             size,
-            joined,
+            state,
             progress: Mutex::default(),
             polls: Mutex::default(),
             pid: std::process::id(),
@@ -283,11 +343,49 @@ impl Job {
         py: Python<'_>,
         call: impl FnOnce(&mut JoinedJob) -> Result<T, SheafError> + Send,
     ) -> PyResult<T> {
+        self.with_state(py, |state| call(state.joined()?))
+    }
+
+    fn with_state<T: Send>(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce(&mut State) -> Result<T, SheafError> + Send,
+    ) -> PyResult<T> {
         if self.is_in_forked_child() {
             return Err(raise(Status::Invalid.because("a job cannot be used after a fork")));
         }
-        let left = || Status::Invalid.because("the job has been left");
-        py.detach(|| call(self.joined.lock().as_mut().ok_or_else(left)?)).map_err(raise)
+        py.detach(|| call(&mut self.state.lock())).map_err(raise)
+    }
+
+    /// Loads, within a resume, the blocks that `describe` gives for the checkpoint that was `found`. An exception
+    /// that is to come out of the resume as itself becomes its `interruption`.
+    fn load_described(
+        &self,
+        job: &mut sheaf::Job,
+        found: &sheaf::Pinned,
+        describe: &Py<PyAny>,
+        interruption: &mut Option<PyErr>,
+    ) -> Outcome {
+        let mut is_of_a_handler = false;
+        let described = Python::attach(|py| {
+            // Signals that came during the wait would otherwise seem to be mistakes in the layout.
+            py.check_signals().inspect_err(|_| is_of_a_handler = true)?;
+            native_blocks(&describe.bind(py).call1((Pinned(found.clone()),))?)
+        });
+        let is_left = matches!(*self.state.lock(), State::Resuming { is_left: true, .. });
+        let loaded = described.and_then(|arrays| match is_left {
+            true => Ok(Err(has_been_left())),
+            false => with_views_to_fill(&arrays, |views| Ok(job.load_pinned(found, views))),
+        });
+        loaded.unwrap_or_else(|error| {
+            let (refusal, is_mistake) = Python::attach(|py| {
+                let is_mistake = !is_of_a_handler && error.is_instance_of::<PyException>(py);
+                (refusal_for(py, &error, is_mistake), is_mistake)
+            });
+            *interruption = (!is_mistake).then_some(error);
+            // The other ranks are in the load by now.
+            if is_left { Err(has_been_left()) } else { job.refuse_with(refusal) }
+        })
     }
 }
 
@@ -325,10 +423,12 @@ fn refusal(why: String, is_out_of_memory: bool) -> SheafError {
 }
 
 /// What a rank refuses a call with, if preparing it has raised this `error`.
-fn refusal_for(error: &PyErr) -> SheafError {
-    Python::attach(|py| {
-        refusal(error.value(py).to_string(), error.is_instance_of::<PyMemoryError>(py))
-    })
+fn refusal_for(py: Python<'_>, error: &PyErr, is_mistake: bool) -> SheafError {
+    if is_mistake {
+        return refusal(error.value(py).to_string(), error.is_instance_of::<PyMemoryError>(py));
+    }
+    let name = error.get_type(py).name().map(|name| name.to_string()).unwrap_or_default();
+    Status::Invalid.because(format!("it was interrupted by {name}"))
 }
 
 #[pymethods]
@@ -399,14 +499,15 @@ impl Job {
 
     fn pin(&self, py: Python<'_>, file: &str, checkpoint: Option<u64>) -> PyResult<Pinned> {
         let wanted = checkpoint.filter(|number| *number > 0).map(Checkpoint);
-        self.call(py, |joined| joined.job.pin(file, wanted)).map(Pinned)
+        let pinned = self.call(py, |joined| joined.job.pin(file, wanted))?;
+        // A handler's exception comes from this call, and not from whatever a load prepares next.
+        py.check_signals().map(|()| Pinned(pinned))
     }
 
     fn load(&self, py: Python<'_>, pinned: &Pinned, arrays: &Bound<'_, PyAny>) -> PyResult<u64> {
         let arrays = native_blocks(arrays)?;
-        with_views(&arrays, true, |views| {
-            let mut views = to_fill(views);
-            self.call(py, |joined| number(joined.job.load_pinned(&pinned.0, &mut views)))
+        with_views_to_fill(&arrays, |views| {
+            self.call(py, |joined| number(joined.job.load_pinned(&pinned.0, views)))
         })
     }
 
@@ -443,17 +544,25 @@ impl Job {
 
     /// `describe` gives the blocks to fill from a checkpoint that has been found, or raises.
     fn resume(&self, py: Python<'_>, file: &str, describe: Py<PyAny>) -> PyResult<u64> {
-        let load = |job: &mut sheaf::Job, found: &sheaf::Pinned| {
-            let described = Python::attach(|py| {
-                native_blocks(&describe.bind(py).call1((Pinned(found.clone()),))?)
+        let mut joined = self.with_state(py, |state| {
+            let last_save = state.joined()?.job.saving().cloned();
+            state.take_for(State::Resuming { last_save, is_left: false }).ok_or_else(has_been_left)
+        })?;
+        let mut interruption = None;
+        let (resumed, is_left) = py.detach(|| {
+            let resumed = joined.job.resume_with(file, |job, found| {
+                self.load_described(job, found, &describe, &mut interruption)
             });
-            let loaded = described.and_then(|arrays| {
-                with_views(&arrays, true, |views| Ok(job.load_pinned(found, &mut to_fill(views))))
-            });
-            // The other ranks are in the load by now.
-            loaded.unwrap_or_else(|error| job.refuse_with(refusal_for(&error)))
-        };
-        self.call(py, |joined| joined.job.resume_with(file, load)).map(|number| number.0)
+            self.count_call(resumed.as_ref().map_or_else(|error| error.status as u8, |_| 0));
+            let before =
+                std::mem::replace(&mut *self.state.lock(), State::Joined(Box::new(joined)));
+            (resumed, matches!(before, State::Resuming { is_left: true, .. }))
+        });
+        let left = if is_left { self.leave(py) } else { Ok(()) };
+        match interruption {
+            Some(interruption) => Err(interruption),
+            None => left.and(resumed.map(|number| number.0).map_err(raise)),
+        }
     }
 
     fn resume_pieces(
@@ -516,7 +625,11 @@ impl Job {
     }
 
     fn saving(&self, py: Python<'_>) -> PyResult<Option<Saving>> {
-        self.with_joined(py, |joined| Ok(joined.job.saving().cloned().map(Saving)))
+        let last_save = self.with_state(py, |state| match state {
+            State::Resuming { last_save, .. } => Ok(last_save.clone()),
+            _ => Ok(state.joined()?.job.saving().cloned()),
+        });
+        Ok(last_save?.map(Saving))
     }
 
     fn leave(&self, py: Python<'_>) -> PyResult<()> {
@@ -524,7 +637,13 @@ impl Job {
             return Ok(());
         }
         let leave = |JoinedJob { job, lent }| (job.leave(), lent);
-        let left = py.detach(|| self.joined.lock().take().map(leave));
+        let left = py.detach(|| {
+            let mut state = self.state.lock();
+            if let State::Resuming { is_left, .. } = &mut *state {
+                *is_left = true;
+            }
+            state.take_for(State::Left).map(leave)
+        });
         left.map_or(Ok(()), |(last_save, _released)| last_save.map_err(raise))
     }
 }
