@@ -274,7 +274,7 @@ int sheaf_wait(sheaf_job *job);
 /* Sets *stop to 1 on all ranks if any rank's flag is not zero, or if the time until SHEAF_DEADLINE or
  * SLURM_JOB_END_TIME allows only one more save and one more gap between these calls. Otherwise to 0.
  * Collective, and quick: it does not wait for a save in the background. After an error *stop is 1.
- * If a rank is lost during the call, some ranks may get the answer, and the error in their next. */
+ * If a rank is lost, all others get SHEAF_PEER_LOST from one call, which may be the next. */
 int sheaf_should_stop(sheaf_job *job, int flag, int *stop);
 
 /* Leaves the job and frees it. Takes a few seconds at most, once any save in the background has

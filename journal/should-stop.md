@@ -9,10 +9,21 @@ A model asks in every step, so asking must be cheap. And it must not wait for a 
 | Each rank reads its own clock | No agreement: one rank saves while another computes |
 | **A poll through the same tree, with numbers of its own** | Chosen (`core/tree/poll.rs`). One message up and one down on each edge |
 
-Nothing records a poll. So if the root dies while it answers, some ranks have the answer and others an error. No two have different answers, and the run is lost either way,
-so the former get the error from their next call. Making that exact would take the catalog's write that we set out to avoid.
-
 A poll has state of its own in the leader. In the leader's common state each vote would wake the request of every rank that waits in a save. Pings and the watch for silence begin only after 100 ms.
+
+## One outcome
+
+At first nothing recorded a poll. If the root died while it answered, some ranks had the answer and others an error, so a model had ranks in a step that the others never entered.
+
+| option | verdict |
+| --- | --- |
+| Record every poll | One write to the store in every step, which the poll exists to avoid |
+| Never fail, and say "go on" after a loss | The next save fails alike on all. But a job would compute for nothing until then |
+| Confirm "stop" by an ordinary call | It would wait for a save in the background |
+| **Record only what is not "go on"** | Chosen. The root records "stop" before it tells anybody. A rank without an answer proposes "go on" if its vote may have reached the root, and otherwise failure. The first proposal counts |
+
+A rank that has lost the tree never votes again, so in the next poll it knows that no answer exists, and proposes failure. All survivors thus fail together, at most a step or two after the loss.
+A full folder has only two spare records to link, and a poll has four ends. So a poll has three slots there, each of which says yes or no.
 
 ## What it takes
 

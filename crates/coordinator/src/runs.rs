@@ -1,5 +1,6 @@
 //! What the leaders of a job ask of its store, apart from its calls.
 
+use sheaf_core::tree::PollEnd;
 use sheaf_core::{AttemptId, Outcome, RunId, SheafError};
 
 use crate::Context;
@@ -13,6 +14,11 @@ impl Context {
     /// Gives the joining of a run its `outcome`, unless it has one, and returns the one that it has.
     pub async fn decide_joining(&self, id: AttemptId, outcome: Outcome) -> Outcome {
         self.backend.decide(self, id, false, outcome).await
+    }
+
+    /// Gives a `poll` of `run` the end that is `proposed`, unless it has one, and returns the one that it has.
+    pub async fn end_poll(&self, run: RunId, poll: u64, proposed: PollEnd) -> PollEnd {
+        self.backend.end_poll(self, run, poll, proposed).await
     }
 
     /// Renews the lease of another process's attempt, and says whether the store has answered.

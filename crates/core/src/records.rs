@@ -100,6 +100,8 @@ pub struct Run {
     pub decided_at: u64,
     /// The latest call whose lease lapsed without losing the run. See [`Self::note_lapse`].
     pub lapsed_in: Option<Call>,
+    /// The ends of the [polls](crate::tree::Poll) that a rank could still ask about.
+    pub polls: std::collections::BTreeMap<u64, crate::tree::PollEnd>,
 }
 
 impl Run {
@@ -112,6 +114,7 @@ impl Run {
             ended_by_coordinator: false,
             decided_at: 0,
             lapsed_in: None,
+            polls: Default::default(),
         }
     }
 

@@ -64,6 +64,7 @@ mod overdue;
 mod ownership;
 mod passed_over;
 mod pins;
+mod polls;
 mod read_back;
 mod read_through;
 mod reader;

@@ -151,7 +151,7 @@ impl Member {
 
     /// This rank's part in polls. Take it once.
     pub(crate) fn voter(&self) -> Voter {
-        Voter::new(self.rank, self.link.clone())
+        Voter::new(self.context.clone(), self.run, self.rank, self.link.clone())
     }
 
     /// The attempt that the next call will be.

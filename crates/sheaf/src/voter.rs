@@ -1,31 +1,59 @@
 //! A rank's part in each [poll](sheaf_core::tree::Poll). It is apart from the [`Member`](crate::Member),
 //! which a save in the background has to itself.
 
+use sheaf_coordinator::Context;
 use sheaf_core::message::job::{Ballot, Vote};
-use sheaf_core::{Rank, SheafError, Status};
+use sheaf_core::tree::PollEnd;
+use sheaf_core::{Rank, RunId, SheafError, Status};
 use sheaf_net::Link;
 
 pub struct Voter {
+    context: Context,
+    run: RunId,
     rank: Rank,
     leader: Link,
     next_poll: u64,
+    /// Why the tree gives this rank no more results, once that is so.
+    loss: Option<String>,
 }
 
 impl Voter {
-    pub fn new(rank: Rank, leader: Link) -> Self {
-        Self { rank, leader, next_poll: 0 }
+    pub fn new(context: Context, run: RunId, rank: Rank, leader: Link) -> Self {
+        Self { context, run, rank, leader, next_poll: 0, loss: None }
     }
 
-    /// Waits for the votes of all ranks, and gives what they say together.
+    /// Waits for the votes of all ranks, and gives what they say together. Whether to stop is the same on
+    /// all that survive, and so is an error.
     pub async fn vote(&mut self, ballot: Ballot) -> Result<Ballot, SheafError> {
-        let vote = Vote { poll: self.next_poll, ballot };
+        let poll = self.next_poll;
         self.next_poll += 1;
-        let lost =
-            |error| Ballot::Failed(format!("rank {} lost its node's leader: {error}", self.rank));
-        match self.leader.call(&vote).await.unwrap_or_else(lost) {
-            Ballot::Refused(why) => Err(Status::Invalid.because(why)),
-            Ballot::Failed(why) => Err(Status::PeerLost.because(why)),
-            result => Ok(result),
+        // The ranks of a command all fail if one is lost, whichever tally each has come to.
+        let is_recorded = !matches!(ballot, Ballot::Tally(_));
+        let (why, proposed) = match self.ask_leader(Vote { poll, ballot }).await {
+            Ballot::Refused(why) => return Err(Status::Invalid.because(why)),
+            Ballot::Failed(why) => (why, PollEnd::Failed),
+            Ballot::InDoubt(why) => (why, PollEnd::GoOn),
+            result => return Ok(result),
+        };
+        self.loss = Some(why.clone());
+        if !is_recorded {
+            return Err(Status::PeerLost.because(why));
         }
+        match self.context.end_poll(self.run, poll, proposed).await {
+            PollEnd::GoOn => Ok(Ballot::GoOn),
+            PollEnd::Stop => Ok(Ballot::Stop),
+            PollEnd::Refused => Err(Status::Invalid.because("a rank has given a bad argument")),
+            PollEnd::Failed => Err(Status::PeerLost.because(why)),
+        }
+    }
+
+    async fn ask_leader(&self, vote: Vote) -> Ballot {
+        if let Some(why) = &self.loss {
+            return Ballot::Failed(why.clone());
+        }
+        let lost = if self.leader.is_closed() { Ballot::Failed } else { Ballot::InDoubt };
+        let answer = self.leader.call(&vote).await;
+        answer
+            .unwrap_or_else(|why| lost(format!("rank {} lost its node's leader: {why}", self.rank)))
     }
 }

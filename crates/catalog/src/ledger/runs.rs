@@ -4,6 +4,7 @@ use sheaf_core::RunId;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{Rendezvous, Run};
 use sheaf_core::tally::record_bytes;
+use sheaf_core::tree::PollEnd;
 use sheaf_format::{Stored, checked};
 
 use super::Ledger;
@@ -71,6 +72,31 @@ impl Ledger {
     /// Where the last run of `job` gathered.
     pub async fn rendezvous(&self, job: &str) -> Result<Option<Rendezvous>, CatalogError> {
         self.read_if_current(&[Key::job(job).into()]).await?.get(&Key::job(job))
+    }
+
+    /// Gives a `poll` of `run` the end that is `proposed`, unless it has one, and returns the one that it has.
+    pub async fn end_poll(
+        &self,
+        run: RunId,
+        poll: u64,
+        proposed: PollEnd,
+    ) -> Result<PollEnd, CatalogError> {
+        // Thousands of ranks may ask at once, and then only the first few write.
+        let known = self.read_if_current(&[Key::run(run).into()]).await?.get(&Key::run(run))?;
+        if let Some(end) = known.as_ref().and_then(|record| record.polls.get(&poll)) {
+            return Ok(*end);
+        }
+        self.try_change(&[Key::run(run).into()], |transaction| {
+            let mut record = transaction.run(run)?;
+            if let Some(end) = record.polls.get(&poll) {
+                return Ok(*end);
+            }
+            record.polls.retain(|other, _| *other > poll || !proposed.has_all_votes());
+            record.polls.insert(poll, proposed);
+            transaction.put(&Key::run(run), &record);
+            Ok(proposed)
+        })
+        .await
     }
 
     /// Forgets a run. None of its ranks may ask for an outcome again.

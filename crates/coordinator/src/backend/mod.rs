@@ -18,6 +18,7 @@ use sheaf_core::arrays::Contents;
 use sheaf_core::expiry::Pin;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::records::{File, KeptCheckpoint, Purpose, RunOutcomes};
+use sheaf_core::tree::PollEnd;
 use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, Outcome, RunId, SheafError};
 use sheaf_folder::Folder;
 use sheaf_net::Host;
@@ -171,6 +172,15 @@ pub trait Backend: Drafts + Readers {
         known: &RunOutcomes,
         reason: &str,
     ) -> RunOutcomes;
+
+    /// Gives a `poll` of `run` the end that is `proposed`, unless it has one, and returns the one that it has.
+    async fn end_poll(
+        &self,
+        context: &Context,
+        run: RunId,
+        poll: u64,
+        proposed: PollEnd,
+    ) -> PollEnd;
 
     /// Why a run is lost, if someone has said so. This is only a hint, and tries once.
     async fn peek_loss(&self, context: &Context, run: RunId) -> Result<Option<String>, SheafError>;

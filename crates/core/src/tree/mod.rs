@@ -28,7 +28,7 @@ pub use arrivals::Arrivals;
 pub use leader::{
     ChildId, ChildKind, LeaderAction, LeaderEvent, LeaderProtocol, Merge, SignOff, describe_late,
 };
-pub use poll::{Poll, PollResults};
+pub use poll::{Poll, PollEnd, PollResults};
 pub use rank::{RankAction, RankEvent, RankProtocol};
 pub use roll_call::{Attendance, Proposals};
 pub use silence::{NeighbourStatus, NeighbourVerdict, SilenceWatch, witnesses, witnesses_needed};

@@ -5,9 +5,12 @@ mod file;
 mod log;
 mod provisional;
 
+use std::collections::BTreeMap;
+
 use prost::Message;
 use sheaf_core::codec::Malformed;
 use sheaf_core::records::{MaintenanceOwner, Rendezvous, Run, RunOutcomes};
+use sheaf_core::tree::PollEnd;
 use sheaf_core::{Call, RunId};
 
 pub(crate) use self::file::{FileSchema, VERSION_WITH_PINS, decode_series, encode_series};
@@ -52,7 +55,12 @@ pub struct RunSchema {
     decided_at: u64,
     #[prost(uint64, optional, tag = 6)]
     lapsed_in_call: Option<u64>,
+    /// Each poll's number, and the place of its end in [`POLL_ENDS`].
+    #[prost(btree_map = "uint64, uint32", tag = 7)]
+    polls: BTreeMap<u64, u32>,
 }
+
+const POLL_ENDS: [PollEnd; 4] = [PollEnd::GoOn, PollEnd::Stop, PollEnd::Refused, PollEnd::Failed];
 
 impl Stored for Run {
     const NAME: &str = "run record";
@@ -60,6 +68,7 @@ impl Stored for Run {
     type Schema = RunSchema;
 
     fn to_schema(&self) -> RunSchema {
+        let place = |end| POLL_ENDS.iter().take_while(|it| *it != end).count() as u32;
         RunSchema {
             job: self.job.clone(),
             decided: self.outcomes.decided.as_ref().map(Into::into),
@@ -67,6 +76,7 @@ impl Stored for Run {
             ended_by_coordinator: self.ended_by_coordinator,
             decided_at: self.decided_at,
             lapsed_in_call: self.lapsed_in.map(|call| call.0),
+            polls: self.polls.iter().map(|(poll, end)| (*poll, place(end))).collect(),
         }
     }
 
@@ -74,8 +84,11 @@ impl Stored for Run {
         let outcomes =
             RunOutcomes { decided: optional(run.decided, "outcome")?, lost: run.lost_because };
         let lapsed_in = run.lapsed_in_call.map(Call);
+        let end = |(poll, place)| Some((poll, *POLL_ENDS.get(place as usize)?));
+        let polls: Option<_> = run.polls.into_iter().map(end).collect();
+        let polls = polls.ok_or(Malformed("end of a poll"))?;
         let RunSchema { job, ended_by_coordinator, decided_at, .. } = run;
-        Ok(Self { job, outcomes, ended_by_coordinator, decided_at, lapsed_in })
+        Ok(Self { job, outcomes, ended_by_coordinator, decided_at, lapsed_in, polls })
     }
 }
 

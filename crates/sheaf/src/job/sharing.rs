@@ -22,7 +22,7 @@ impl Job {
         self.run(async |member| member.call_on(arguments, Layout::Pieces(pieces), source).await)
     }
 
-    /// Gives every rank the merger of all their tallies. Like [`Self::should_stop`], it touches no store.
+    /// Gives every rank the merger of all their tallies. It touches no store.
     #[doc(hidden)]
     pub fn tally(&mut self, own: Tally) -> Result<Tally, SheafError> {
         match self.poll(Ballot::Tally(own))? {

@@ -26,6 +26,7 @@ use sheaf_core::image::{Manifest, Root};
 use sheaf_core::message::job::RollCall;
 use sheaf_core::provisional;
 use sheaf_core::records::{File, Identity, KeptCheckpoint, Numbers, Purpose, RunOutcomes};
+use sheaf_core::tree::PollEnd;
 use sheaf_core::{
     AttemptId, Call, Checkpoint, Epoch, FileName, ObjectId, Outcome, RunId, SheafError, Status,
     timeouts,
@@ -414,6 +415,13 @@ impl Backend for InFolder {
     ) -> RunOutcomes {
         let recall = Recollection { decided: known.decided.clone(), ..Recollection::default() };
         self.give_up(context, id, reason, &recall).await
+    }
+
+    async fn end_poll(&self, _: &Context, run: RunId, poll: u64, proposed: PollEnd) -> PollEnd {
+        match self.why_unrecorded(run) {
+            Some(_) => proposed,
+            None => self.folder.end_poll(run, poll, proposed).await,
+        }
     }
 
     async fn peek_loss(&self, _: &Context, run: RunId) -> Result<Option<String>, SheafError> {

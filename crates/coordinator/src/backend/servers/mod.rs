@@ -11,6 +11,7 @@ use sheaf_catalog::{CatalogError, Recollection};
 use sheaf_core::expiry::Pin;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::records::{File, KeptCheckpoint, Purpose, RunOutcomes};
+use sheaf_core::tree::PollEnd;
 use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, Outcome, RunId, SheafError, Status};
 use sheaf_format::Stored;
 
@@ -196,6 +197,16 @@ impl Backend for OnServers {
             outcomes.give_up(&format!("{reason}, and {}", refusal.message));
             outcomes
         })
+    }
+
+    async fn end_poll(
+        &self,
+        context: &Context,
+        run: RunId,
+        poll: u64,
+        proposed: PollEnd,
+    ) -> PollEnd {
+        context.ledger.retry_forever(|| context.ledger.end_poll(run, poll, proposed)).await
     }
 
     async fn peek_loss(&self, context: &Context, run: RunId) -> Result<Option<String>, SheafError> {
