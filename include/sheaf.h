@@ -190,8 +190,7 @@ int sheaf_find(sheaf_job *job, const char *file, uint64_t *checkpoint, size_t *a
  * zero. The name is valid until the job's next sheaf_find, or until it is left. */
 int sheaf_inquire(sheaf_job *job, size_t index, sheaf_array *array);
 
-/* These three are collective. After SHEAF_PEER_LOST or SHEAF_UNAVAILABLE, the change may have been
- * made all the same. Each may be repeated.
+/* These three are collective. Each takes effect if and only if it succeeds, and may be repeated.
  *
  * sheaf_go_back removes the checkpoints above this one, whose numbers can then be used again. It
  * removes nothing if this one is damaged, or with SHEAF_CONFLICT if a later one is pinned by hand.

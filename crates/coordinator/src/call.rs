@@ -177,14 +177,7 @@ impl<'a> RunningCall<'a> {
                 let file = self.attempt.stored_name(&file).await?;
                 let manage =
                     self.attempt.manage(&file, request, self.known_files, self.passed_over);
-                let mut report = Box::pin(manage).await?;
-                // Only the tree carries the list.
-                let kept = std::mem::take(&mut report.kept);
-                Ok(self
-                    .attempt
-                    .decide(Ok(report))
-                    .await
-                    .map(|recorded| Report { kept, ..recorded }))
+                Box::pin(manage).await
             }
             Intent::Barrier => Ok(self.attempt.decide(Ok(Report::default())).await),
         }

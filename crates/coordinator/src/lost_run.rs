@@ -13,8 +13,10 @@ impl Context {
     /// Notes what the call `id` asks for, so that [`Self::give_up`] knows where to look for its commit.
     pub fn note_entry(&self, id: AttemptId, summary: Option<&SummaryResult>) {
         let Some(Ok(summary)) = summary else { return };
-        if let Intent::Save { file, .. } | Intent::SaveArrays { file, .. } = &summary.intent {
-            self.backend.note_save(id, file);
+        if let Intent::Save { file, number, .. } | Intent::SaveArrays { file, number } =
+            &summary.intent
+        {
+            self.backend.note_save(id, file, *number);
         }
     }
 

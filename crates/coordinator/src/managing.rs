@@ -9,10 +9,11 @@ use std::collections::BTreeMap;
 use sheaf_core::expiry::Pin;
 use sheaf_core::records::File;
 use sheaf_core::summary::Request;
-use sheaf_core::{Checkpoint, FileName, Report, SheafError, Status};
+use sheaf_core::{Checkpoint, FileName, Outcome, Report, SheafError, Status};
 use sheaf_fs::within_from;
 
 use crate::attempt::Attempt;
+use crate::backend::JobChange;
 use crate::known_files::KnownFiles;
 
 /// What a job has passed over in resuming.
@@ -25,7 +26,7 @@ pub struct PassedOver {
 }
 
 /// The `record` without what lies in `SHEAF_FROM`, which no job changes.
-fn own_part(record: File) -> File {
+pub fn own_part(record: File) -> File {
     let is_elsewhere = record.checkpoints.iter().any(|kept| within_from(&kept.root.dir).is_some());
     if is_elsewhere { File::default() } else { record }
 }
@@ -63,30 +64,31 @@ impl PassedOver {
 }
 
 impl Attempt<'_> {
-    /// Carries out a job's `request` about `file`.
+    /// Carries out a job's `request` about `file`. Gives the outcome that is recorded, or else an error that has
+    /// yet to be.
     pub async fn manage(
-        &self,
+        &mut self,
         file: &FileName,
         request: Request,
         known_files: &mut KnownFiles,
         passed_over: &mut PassedOver,
-    ) -> Result<Report, SheafError> {
+    ) -> Result<Outcome, SheafError> {
         let context = self.context;
         let backend = &context.backend;
         match request {
             Request::List => {
-                let record = backend.file(context, file).await?;
+                let record = backend.file_for_call(self, file).await?;
                 if record == File::default() {
                     // A model must not take a checkpoint that it cannot read for none.
                     backend.refuse_unimported(context, file).await?;
                 }
-                return Ok(report_of(&record));
+                return Ok(self.decide_with_list(report_of(&record)).await);
             }
             Request::ListToResume => {
-                let record = backend.file(context, file).await?;
+                let record = backend.file_for_call(self, file).await?;
                 let report = report_of(&record);
                 passed_over.listed = own_part(record);
-                return Ok(report);
+                return Ok(self.decide_with_list(report).await);
             }
             Request::Resumed { has_read } => {
                 passed_over.until_saved.remove(file);
@@ -104,29 +106,27 @@ impl Attempt<'_> {
                 }
             }
             Request::GoBack(number) => {
-                self.go_back(file, number).await?;
-                passed_over.until_saved.remove(file);
-                known_files.forget(file);
+                let outcome = backend.change(self, file, number, JobChange::GoBack).await?;
+                if outcome.is_ok() {
+                    Box::pin(context.settle_chosen(file)).await;
+                    passed_over.until_saved.remove(file);
+                    known_files.forget(file);
+                }
+                return Ok(outcome);
             }
             Request::Pin(number) => {
-                backend.set_pin(context, file, number, Some(Pin::ByHand)).await?
+                return backend.change(self, file, number, JobChange::Pin(Some(Pin::ByHand))).await;
             }
-            Request::Unpin(number) => backend.set_pin(context, file, number, None).await?,
+            Request::Unpin(number) => {
+                return backend.change(self, file, number, JobChange::Pin(None)).await;
+            }
         }
-        Ok(Report::default())
+        Ok(self.decide(Ok(Report::default())).await)
     }
 
-    async fn go_back(&self, file: &FileName, number: Checkpoint) -> Result<(), SheafError> {
-        let context = self.context;
-        let seen = own_part(context.backend.file(context, file).await?);
-        // This comes second. A root that was paused until its job had been given up, and the next job had
-        // saved, would otherwise remove that job's checkpoints.
-        let loss = self.retrying(|| context.backend.peek_loss(context, self.id.run)).await?;
-        if let Some(reason) = loss {
-            return Err(Status::PeerLost.because(reason));
-        }
-        context.backend.remove(context, file, Some(number), Some(&seen)).await?;
-        Box::pin(context.settle_chosen(file)).await;
-        Ok(())
+    /// Only the tree carries the list of a `report`.
+    async fn decide_with_list(&self, mut report: Report) -> Outcome {
+        let kept = std::mem::take(&mut report.kept);
+        self.decide(Ok(report)).await.map(|recorded| Report { kept, ..recorded })
     }
 }

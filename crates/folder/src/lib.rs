@@ -85,6 +85,7 @@ mod testing;
 #[cfg(test)]
 mod tests;
 mod unannounced;
+mod undertaking;
 mod unsynced;
 mod vouching;
 mod work;
@@ -97,7 +98,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use parking_lot::Mutex;
 use sheaf_core::file_errors::folder_error;
 use sheaf_core::folder::OLD_CATALOG_DIR;
-use sheaf_core::{Call, FileName, RunId, SheafError, Status};
+use sheaf_core::{Call, RunId, SheafError, Status};
 use sheaf_fs::FileSystem;
 use sheaf_net::{Host, Watched};
 use tokio::sync::Semaphore;
@@ -138,7 +139,9 @@ pub struct Folder {
     /// The last call of each run whose commit this process has asked for.
     committing: Arc<Mutex<BTreeMap<RunId, Call>>>,
     /// The last save of each run that this process has entered, with its file as the program spells it.
-    entered_saves: Arc<Mutex<BTreeMap<RunId, (Call, FileName)>>>,
+    entered_saves: Arc<Mutex<BTreeMap<RunId, unannounced::EnteredSave>>>,
+    /// The call for which it pins or goes back, if a job has asked for that.
+    behalf: Option<undertaking::Behalf>,
     failed_renewals: Arc<Mutex<BTreeMap<RunId, refusal::FailedRenewals>>>,
     /// The paths whose reads have kept failing as on a bad medium.
     bad_files: Arc<Mutex<BTreeSet<String>>>,
@@ -170,6 +173,7 @@ impl Folder {
             lone_runs: Arc::default(),
             committing: Arc::default(),
             entered_saves: Arc::default(),
+            behalf: None,
             failed_renewals: Arc::default(),
             bad_files: Arc::default(),
             is_expiry_unfinished: Arc::default(),

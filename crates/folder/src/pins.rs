@@ -24,6 +24,7 @@ use sheaf_format::folder::to_file;
 use super::change::Change;
 use super::checkpoints::twice_if_denied;
 use super::objects::for_all;
+use super::undertaking::Effect;
 use super::{Checkpoints, Folder, Save};
 
 /// A save looks at each of so few pinned checkpoints for itself, and so unpinning needs no note.
@@ -137,6 +138,7 @@ impl Change {
             // That list is about the folder that it was copied from.
             new.pinned_before = Numbers::default();
         }
+        self.undertake(Effect::Pin(seen, pin)).await?;
         if pin.is_none() && checkpoints.numbers().await?.len() > FEW_PINNED {
             // If this came second, a crash could leave a checkpoint that looks unpinned and never expires.
             self.leave_note(&unpinned_note(number)).await?;

@@ -26,6 +26,7 @@ use super::objects::for_all;
 use super::passed_over::Fate;
 use super::read_through::read_through;
 use super::runs::Verdict;
+use super::undertaking::Effect;
 
 fn turn_lost() -> SheafError {
     Status::Unavailable.because("another job has changed the file meanwhile")
@@ -330,7 +331,7 @@ impl Change {
             self.stage_checkpoint(kept).await?;
         } else if is_flat && matches!(self.own_target().await?, Some(Some(_))) {
             return Err(self.has_no_image(number));
-        } else if self.fate == Fate::Deleted {
+        } else if self.fate == Fate::Deleted && !self.is_verified() {
             self.check_segments(kept).await?;
         }
         self.take_turn(|| ready(Ok(()))).await?;
@@ -343,6 +344,8 @@ impl Change {
         if let Some(policy) = seen.policy.filter(|it| it.keep > description.policy.keep) {
             self.note_keep(policy.keep).await?;
         }
+        let later = seen.identities().filter(|(later, _)| *later > number).collect();
+        self.undertake(Effect::GoBack { goal: number, later }).await?;
         let dated = self.target_stamp().await?.map(|file| file.modified);
         if format == Format::Flat && !self.publish(number, kept.attempt, Commit::Own).await? {
             return Err(self.foreign_target());
@@ -440,7 +443,9 @@ impl Change {
     async fn stage_checkpoint(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {
         self.check_replace().await?;
         // Other programs will read it without checksums.
-        self.check_image(kept).await?;
+        if !self.is_verified() {
+            self.check_image(kept).await?;
+        }
         self.stage_lists(&self.arrays_of(kept).await?).await?;
         let image = self.image_of(kept.number, kept.attempt);
         // The file may have been closed to others since that image had its name.

@@ -17,6 +17,7 @@
 //! | `CALL.refused` | whether the call was [refused](super::refusal) for want of any other record |
 //! | `*.message` | the [message](super::messages) of a failure in one of those |
 //! | `spare-*` | [failures](super::spare) that can fill a slot when there is no room |
+//! | `poll-N.*` | the end of a [poll](super::polls) |
 //! | `lost` | why the run is lost. It is only a hint |
 //! | `alive-DATE-NONCE` | the run's last sign of life |
 //! | `suspected-DATE-TODAY` | that somebody has found that date old |
@@ -38,6 +39,7 @@ use sheaf_net::{Backoff, Step};
 use super::afresh::may_be_stale;
 use super::refusal::Refusal;
 use super::spare::Spare;
+use super::undertaking::Undertaking;
 use super::{Folder, StoredDraft};
 
 const LOST: &str = "lost";
@@ -80,6 +82,8 @@ pub enum Slot {
     Saving(FileName, u64),
     /// The call is a save to this draft, whose record had this number before.
     Revising(RunId, u64),
+    /// The call pins, or goes back.
+    Changing(Undertaking),
 }
 
 impl From<Verdict> for Slot {
@@ -108,7 +112,7 @@ impl Record for Slot {
     }
 
     fn names_a_file(&self) -> bool {
-        matches!(self, Self::Saving(..))
+        matches!(self, Self::Saving(..) | Self::Changing(_))
     }
 }
 
@@ -136,7 +140,7 @@ fn stop_path(id: AttemptId) -> String {
     format!("{}.stop", slot_path(id))
 }
 
-fn given_up(id: AttemptId) -> SheafError {
+pub(super) fn given_up(id: AttemptId) -> SheafError {
     Status::PeerLost.because(format!("attempt {id} was given up"))
 }
 
@@ -383,6 +387,9 @@ impl Folder {
             Some(Slot::Revising(draft, since)) => {
                 self.settle_revision(id, draft, since, verdict.clone()).await
             }
+            Some(Slot::Changing(undertaking)) => {
+                Box::pin(self.settle_undertaking(id, undertaking, verdict, began)).await
+            }
         }
     }
 
@@ -509,7 +516,7 @@ impl Folder {
     }
 
     /// Whether `run` can do without a record that has met `error`, since it has nobody to agree with.
-    fn needs_no_record(&self, run: RunId, error: &SheafError) -> bool {
+    pub(super) fn needs_no_record(&self, run: RunId, error: &SheafError) -> bool {
         let cannot_pass = matches!(error.status, Status::NoSpace | Status::Denied);
         cannot_pass && self.is_lone(run)
     }

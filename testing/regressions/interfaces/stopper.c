@@ -2,7 +2,8 @@
  * or after the last. MICROSECONDS is the median time that asking took. It then saves, unless it has had an error.
  *
  * At step AT, the rank WHO does WHAT: flag, null (for the pointer), kill, pause, leave or sleep. Each step takes GAP milliseconds.
- * With WHAT=save all other ranks begin a save there, and WHO only after the last step, so that the save cannot end before. */
+ * With WHAT=save all other ranks begin a save there, and WHO only after the last step, so that the save cannot end before.
+ * At step SAYS_AT each rank prints "there" on standard error. */
 #include <sheaf.h>
 #include <signal.h>
 #include <stdio.h>
@@ -37,6 +38,7 @@ int main(int count, char **arguments) {
     sheaf_piece own = {rank * sizeof step, sizeof step};
     while (!stop && !status && step < steps) {
         int is_now = ++step == number("AT"), acts = is_now && is_chosen;
+        if (step == number("SAYS_AT")) fputs("there\n", stderr);
         if (number("GAP")) usleep(1000 * number("GAP"));
         if (acts && (is("kill") || is("pause"))) raise(is("kill") ? SIGKILL : SIGSTOP);
         if (acts && is("leave")) return sheaf_leave(job);

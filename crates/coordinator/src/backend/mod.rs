@@ -3,6 +3,7 @@
 //! A [`Backend`] covers a checkpoint's whole life. Planning, dispatching, retrying and the tree are
 //! above it, and never ask which one they have. `testing/e2e/backends.rs` is the suite that all pass.
 
+mod changes;
 mod drafts;
 mod folder;
 mod readers;
@@ -23,6 +24,7 @@ use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, Outcome, RunId, SheafEr
 use sheaf_folder::Folder;
 use sheaf_net::Host;
 
+pub use self::changes::{Changes, JobChange};
 pub use self::drafts::Drafts;
 pub(crate) use self::folder::InFolder;
 pub use self::readers::Readers;
@@ -56,7 +58,7 @@ pub type Progress<'a> = &'a mut (dyn FnMut(u64, u64) + Send);
 ///
 /// A method that gives no error waits until it has an answer, and logs why.
 #[async_trait]
-pub trait Backend: Drafts + Readers {
+pub trait Backend: Changes + Drafts + Readers {
     /// Records a run whose ranks need no help in finding each other. This tries once. The run
     /// `is_alone` if it has only this process.
     async fn start_run(
@@ -151,8 +153,8 @@ pub trait Backend: Drafts + Readers {
         outcome: Outcome,
     ) -> Outcome;
 
-    /// Notes that this process enters the call `id`, which saves the file that is spelt as `given`.
-    fn note_save(&self, _id: AttemptId, _given: &FileName) {}
+    /// Notes that this process enters the call `id`, which saves checkpoint `number` of the file that is spelt as `given`.
+    fn note_save(&self, _id: AttemptId, _given: &FileName, _number: Checkpoint) {}
 
     /// Declares a run lost, and learns what had become of its calls up to `id` by then.
     async fn give_up(

@@ -1,6 +1,7 @@
 //! A shared folder as a [`Backend`]. [`Folder`] has the rules. This retries its steps, and remembers
 //! what one step of an attempt leaves for the next.
 
+mod changes;
 mod closing;
 mod drafts;
 mod inheriting;
@@ -388,8 +389,8 @@ impl Backend for InFolder {
         outcome
     }
 
-    fn note_save(&self, id: AttemptId, given: &FileName) {
-        self.folder.note_save(id, given);
+    fn note_save(&self, id: AttemptId, given: &FileName, number: Checkpoint) {
+        self.folder.note_save(id, given, number);
     }
 
     async fn give_up(

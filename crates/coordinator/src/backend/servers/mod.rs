@@ -1,5 +1,6 @@
 //! A cluster's servers and catalog as a [`Backend`]. Each longer step has a file of its own in this crate.
 
+mod changes;
 mod drafts;
 mod readers;
 
@@ -38,6 +39,45 @@ async fn edit(
     context.retry_catalog(|| context.ledger.edit_file(name, &rule)).await.map_err(in_doubt)?
 }
 
+/// As in opening, a call waits for the catalog without limit, but not for the servers.
+async fn ask_in_call<T, F: Future<Output = Result<Result<T, SheafError>, CatalogError>>>(
+    attempt: &Attempt<'_>,
+    ask: impl Fn() -> F,
+) -> Result<T, SheafError> {
+    let ask = || async {
+        match ask().await {
+            Err(CatalogError::NoQuorum) => Ok(Err(CatalogError::NoQuorum.into())),
+            answer => answer,
+        }
+    };
+    let ledger = &attempt.context.ledger;
+    attempt
+        .retrying(|| async { attempt.retry.watch_change(ledger.retry_unless_denied(ask)).await? })
+        .await
+}
+
+/// Fails unless all the checkpoints of this `file`, or all `after` one, may be removed.
+async fn check_removal(
+    context: &Context,
+    name: &FileName,
+    after: Option<Checkpoint>,
+    file: &File,
+) -> Result<(), SheafError> {
+    if file.checkpoints.is_empty() {
+        // An earlier removal may have found no quorum, and a rollback would then undo it.
+        context.retry_catalog(|| context.ledger.require_durable()).await?;
+        return Err(Status::NotCommitted.because(format!("there is no file {name}")));
+    }
+    // The newer checkpoints may be the only whole ones.
+    if let Some(number) = after
+        && file.checkpoints.iter().any(|kept| kept.number > number)
+    {
+        file.check_no_pin_after(name, number)?;
+        StoreClient::within(context.clone()).require_readable(name, number).await?;
+    }
+    Ok(())
+}
+
 #[async_trait]
 impl Backend for OnServers {
     async fn start_run(
@@ -65,18 +105,7 @@ impl Backend for OnServers {
         if let Some(patience) = patience {
             return ledger.retry_for(patience, || ledger.stored_name(given)).await?;
         }
-        // As in opening, a call waits for the catalog without limit, but not for the servers.
-        let ask = || async {
-            match ledger.stored_name(given).await {
-                Err(CatalogError::NoQuorum) => Ok(Err(CatalogError::NoQuorum.into())),
-                answer => answer,
-            }
-        };
-        attempt
-            .retrying(|| async {
-                attempt.retry.watch_change(ledger.retry_unless_denied(ask)).await?
-            })
-            .await
+        ask_in_call(attempt, || ledger.stored_name(given)).await
     }
 
     /// Nobody can put anything on servers but through Sheaf.
@@ -295,18 +324,7 @@ impl Backend for OnServers {
             Some(seen) => seen.clone(),
             None => self.file(context, name).await?,
         };
-        if file.checkpoints.is_empty() {
-            // An earlier removal may have found no quorum, and a rollback would then undo it.
-            context.retry_catalog(|| context.ledger.require_durable()).await?;
-            return Err(Status::NotCommitted.because(format!("there is no file {name}")));
-        }
-        // The newer checkpoints may be the only whole ones.
-        if let Some(number) = after
-            && file.checkpoints.iter().any(|kept| kept.number > number)
-        {
-            file.check_no_pin_after(name, number)?;
-            StoreClient::within(context.clone()).require_readable(name, number).await?;
-        }
+        check_removal(context, name, after, &file).await?;
         let change = || context.ledger.remove(name, after, &file);
         let in_doubt = |SheafError { status, message }| {
             let what = if after.is_some() { "gone back" } else { "been removed" };
