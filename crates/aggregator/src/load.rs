@@ -9,10 +9,10 @@ use std::sync::Arc;
 use sheaf_core::extents::Extents;
 use sheaf_core::listing::NodeLists;
 use sheaf_core::message::aggregator::{AggregatorError, Done};
-use sheaf_core::sheets::Sheets;
+use sheaf_core::sheets::{Sheets, wanted_by_each};
 use sheaf_core::table::Overlaps;
 use sheaf_core::window::Window;
-use sheaf_core::{ByteRange, NodeId, timeouts};
+use sheaf_core::{ByteRange, NodeId, SheafError, Status, timeouts};
 use sheaf_net::{Buffer, Permit, Step};
 
 use crate::pipeline::{Overlap, Pipeline};
@@ -77,8 +77,17 @@ async fn load_sheet(
 ) -> Result<(), AggregatorError> {
     let (length, given) = (range.len() as usize, lists.bytes_within(range) as usize);
     let leader = walker.nodes.local(node);
-    let buffer = leader.map_or_else(|| Buffer::new(length), |it| it.slot(length, given))?;
-    let sheet = fetch(&walker, &Extents::from_iter([range]), buffer.holding(room)).await?.freeze();
+    let new_sheet = || leader.map_or_else(|| Buffer::new(length), |it| it.slot(length, given));
+    let sheet = match fetch(&walker, &Extents::from_iter([range]), new_sheet()?.holding(room)).await
+    {
+        // The damage may be in bytes that nobody wants.
+        Err(damage) if damage.status == Status::Corrupt => {
+            let room = walker.resources.memory.windows.reserve(Buffer::footprint(length)).await;
+            fetch_only_wanted(&walker, &lists, range, new_sheet()?.holding(room)).await?
+        }
+        sheet => sheet?,
+    };
+    let sheet = sheet.freeze();
     walker.resources.host.step(Step::WindowFilled).await;
     let attempt = walker.attempt;
     walker.nodes.ask_local(node, |leader| leader.deal(attempt, &lists, range.start, sheet)).await?;
@@ -86,23 +95,43 @@ async fn load_sheet(
     Ok(())
 }
 
+/// Fills the `sheet` of a `range` with the bytes that the `lists` have, rank by rank, and with zeros between them.
+async fn fetch_only_wanted(
+    walker: &Walker,
+    lists: &NodeLists,
+    range: ByteRange,
+    mut sheet: Buffer,
+) -> Result<Buffer, SheafError> {
+    /// No list is longer, since it may take a few bytes for each byte that it names.
+    const STEP: u64 = 256 << 10;
+    let (layout, transit) = (Extents::from_iter([range]), &walker.resources.memory.transit);
+    sheet.fill(0);
+    for start in (range.start..range.end).step_by(STEP as usize) {
+        let part = ByteRange::new(start, range.end.min(start + STEP));
+        for wanted in wanted_by_each(lists, part) {
+            walker.image.read_over(&wanted, &layout, &mut sheet, transit).await?;
+        }
+    }
+    Ok(sheet)
+}
+
 /// Reads the `wanted` bytes into `buffer`.
 async fn fetch(
     walker: &Walker,
     wanted: &Extents,
     mut buffer: Buffer,
-) -> Result<Buffer, AggregatorError> {
+) -> Result<Buffer, SheafError> {
     let (host, transit) = (&walker.resources.host, &walker.resources.memory.transit);
     let Some(cached) = walker.image.cached_window(wanted, transit).await? else {
-        return Ok(walker.image.read_window(wanted, buffer, transit).await?);
+        return walker.image.read_window(wanted, buffer, transit).await;
     };
     // One thread reads, checks and copies each part, so its bytes stay in one core's cache.
     let read = async move { cached.read(&mut buffer).await.map(|()| buffer) };
     let mut reading = host.thread(read);
     // A thread that is stuck in a call cannot say so itself.
     if let Some(buffer) = host.timeout(timeouts::STRAND_STALL, &mut reading).await {
-        return Ok(buffer?);
+        return buffer;
     }
     tracing::warn!("waiting for the file system, which has not answered a read");
-    Ok(reading.await?)
+    reading.await
 }

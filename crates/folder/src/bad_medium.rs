@@ -1,7 +1,11 @@
-//! Telling a file that its medium has lost from a file system that is out of order for a while.
+//! Telling one file that cannot be read from a file system that is out of order for a while.
 //!
 //! A bad sector, a failed checksum of ZFS and a lost target of Lustre all give `EIO`, but so does a
-//! client that has been evicted. The error is damage if it lasts, while the file's directory answers.
+//! client that has been evicted. If the error lasts while the file's directory answers, the file is
+//! *unreadable*, and the other checkpoints are used without it.
+//!
+//! That is never damage. A target comes back after hours with every byte, so the error stays
+//! [`Status::Unavailable`], and nothing is passed over or deleted because of it.
 
 use std::io;
 
@@ -12,20 +16,31 @@ use sheaf_net::{Backoff, Buffer};
 use super::Folder;
 use super::afresh::unless_absent;
 
+/// What has been read of a file, or why that file alone cannot be read.
+type UnlessUnreadable<T> = Result<T, SheafError>;
+
 impl Folder {
-    /// As [`Self::read`], for a file of a checkpoint. An error that lasts is [`Status::Corrupt`].
+    /// As [`Self::read`], for a file of a checkpoint. It outlasts an outage.
     pub(super) async fn read_stored(&self, path: &str) -> Result<Option<Vec<u8>>, SheafError> {
+        self.read_unless_unreadable(path).await?
+    }
+
+    /// As [`Self::read_stored`], but the outer error is only for trouble that is not this file's alone.
+    pub(super) async fn read_unless_unreadable(
+        &self,
+        path: &str,
+    ) -> Result<UnlessUnreadable<Option<Vec<u8>>>, SheafError> {
         self.refresh(parent_dir(path)).await?;
         self.outlast_errors(path, || async { unless_absent(self.files.read_whole(path).await) })
             .await
     }
 
-    /// The damage to the file at `path`, if reading it keeps failing as on a bad medium.
+    /// Why the file at `path` is unreadable, if it is.
     pub(super) async fn find_bad_medium(&self, path: &str) -> Option<SheafError> {
         let read = || async {
             self.read_all_of(path).await.err().filter(may_be_bad_medium).map_or(Ok(()), Err)
         };
-        self.outlast_errors(path, read).await.err().filter(|error| error.status == Status::Corrupt)
+        self.outlast_errors(path, read).await.ok()?.err()
     }
 
     /// Tries to `read` the file at `path` for as long as an outage may last.
@@ -33,7 +48,7 @@ impl Folder {
         &self,
         path: &str,
         read: impl Fn() -> F,
-    ) -> Result<T, SheafError> {
+    ) -> Result<UnlessUnreadable<T>, SheafError> {
         let deadline = self.host.now() + timeouts::FOLDER_LASTING_ERROR;
         let mut backoff = Backoff::up_to(timeouts::FOLDER_RETRY_PAUSE);
         loop {
@@ -42,14 +57,14 @@ impl Folder {
                 Err(error) => return Err(self.files.error("read", path)(error)),
                 Ok(read) => {
                     self.bad_files.lock().remove(path);
-                    return Ok(read);
+                    return Ok(Ok(read));
                 }
             };
             self.list(parent_dir(path)).await?;
             // One call reads a description many times, and must wait only once.
             if self.host.now() >= deadline || self.bad_files.lock().contains(path) {
                 self.bad_files.lock().insert(path.to_owned());
-                return Err(self.bad_medium(path, &error));
+                return Ok(Err(self.bad_medium(path, &error)));
             }
             backoff.wait(&self.host).await;
         }
@@ -69,7 +84,7 @@ impl Folder {
 
     fn bad_medium(&self, path: &str, error: &io::Error) -> SheafError {
         let shown = self.files.show(path);
-        Status::Corrupt
+        Status::Unavailable
             .because(format!("{shown} cannot be read, although its directory can: {error}"))
     }
 }

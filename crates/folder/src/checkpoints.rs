@@ -184,33 +184,52 @@ impl Checkpoints {
 
     /// The directory of this `number`, if there is one.
     pub async fn get(&self, number: Checkpoint) -> Result<Option<Found>, SheafError> {
-        let mut description = self.description(number).await;
-        if description.as_ref().is_err_and(is_damage) {
+        let mut description = self.description(number).await?;
+        if description.is_err() {
             if !self.folder.exists(&self.dir_of(number)).await? {
                 return Ok(None);
             }
             // The number may have been removed and used again between those two looks.
-            description = self.description(number).await;
+            description = self.description(number).await?;
         }
-        let description = match description {
-            Err(error) if is_damage(&error) => Err(self.damaged(number, &error)),
-            other => Ok(other?),
-        };
         Ok(Some(Found::new(number, description)))
     }
 
-    async fn description(&self, number: Checkpoint) -> Result<Description, SheafError> {
+    /// Gives [`Found::description`]. The outer error is trouble that is not this checkpoint's alone.
+    async fn description(
+        &self,
+        number: Checkpoint,
+    ) -> Result<Result<Description, SheafError>, SheafError> {
         let dir = self.dir_of(number);
         let path = format!("{dir}/{DESCRIPTION}");
         let shown = self.folder.files.show(&path);
-        let missing = || Status::Corrupt.because(format!("{shown} is missing"));
-        let bytes = self.folder.read_stored(&path).await?.ok_or_else(missing)?;
+        let corrupt = |why: String| Ok(Err(self.damaged(number, &Status::Corrupt.because(why))));
+        let bytes = match self.folder.read_unless_unreadable(&path).await {
+            Ok(Ok(Some(bytes))) => bytes,
+            Ok(Ok(None)) => return corrupt(format!("{shown} is missing")),
+            Ok(Err(why)) => return Ok(Err(self.unreadable(number, &why))),
+            Err(why) if is_damage(&why) => return Ok(Err(self.damaged(number, &why))),
+            Err(why) => return Err(why),
+        };
         self.folder.stuck.note_answer();
-        let unusable = |why: String| Status::Corrupt.because(format!("{shown}: {why}"));
-        let decoded = from_file::<Description>(&bytes).map_err(|why| unusable(why.to_string()))?;
-        let mut description = decoded.check_number(number).map_err(|why| unusable(why.message))?;
-        description.checkpoint.root.dir = dir;
-        Ok(description)
+        let decoded = match from_file::<Description>(&bytes).map_err(|why| why.at(&shown)) {
+            Ok(decoded) => decoded,
+            Err(why) if why.status == Status::Corrupt => return corrupt(why.message),
+            Err(why) => return Ok(Err(self.unreadable(number, &why))),
+        };
+        match decoded.check_number(number) {
+            Ok(mut description) => {
+                description.checkpoint.root.dir = dir;
+                Ok(Ok(description))
+            }
+            Err(why) => corrupt(format!("{shown}: {}", why.message)),
+        }
+    }
+
+    /// The error for a checkpoint that an I/O error or a later format keeps from being read.
+    fn unreadable(&self, number: Checkpoint, why: &SheafError) -> SheafError {
+        let (file, cause) = (&self.file, &why.message);
+        why.status.because(format!("checkpoint {number} of {file} may be whole, but {cause}"))
     }
 
     fn damaged(&self, number: Checkpoint, why: &SheafError) -> SheafError {
@@ -303,12 +322,8 @@ impl Checkpoints {
         let Some(mut newest) = self.newest_even_if_closed().await? else {
             return Ok(File::default());
         };
-        // Nobody is advised to remove a checkpoint that is only closed, or behind a link.
-        if let Err(damage) = &mut newest.description
-            && damage.status == Status::Corrupt
-        {
-            let advice = self.advice(newest.number, damage).await.unwrap_or_default();
-            damage.message += &advice;
+        if let Err(flaw) = &mut newest.description {
+            *flaw = self.with_advice(newest.number, flaw.clone()).await;
         }
         let numbers = twice_if_denied(|| self.numbers()).await?;
         let older = numbers.into_iter().filter(|number| *number < newest.number);
@@ -463,61 +478,80 @@ impl Checkpoints {
     ) -> Result<SheafError, SheafError> {
         let (number, saved_by) = identity;
         let is_another = |found: &Found| found.identity().1.is_some_and(|it| Some(it) != saved_by);
-        if self.get(number).await?.as_ref().is_none_or(is_another) {
+        let Some(found) = self.get(number).await?.filter(|found| !is_another(found)) else {
             return Ok(self.removed(number));
-        }
-        if error.status != Status::Corrupt {
-            return Ok(error.clone());
-        }
-        // The error of a description has named its checkpoint already.
-        let error = if saved_by.is_some() { self.damaged(number, error) } else { error.clone() };
-        let advice = self.advice(number, &error).await.unwrap_or_default();
-        Ok(Status::Corrupt.because(error.message + &advice))
+        };
+        let error = match error.status {
+            // The error of a description has named its checkpoint already.
+            _ if found.description.err().as_ref() == Some(error) => error.clone(),
+            Status::Corrupt if saved_by.is_some() => self.damaged(number, error),
+            Status::Corrupt => error.clone(),
+            _ => return Ok(error.clone()),
+        };
+        Ok(self.with_advice(number, error).await)
     }
 
-    /// The cause of an `error` in reading `checkpoint`.
-    /// That is damage if it names an object which its medium has lost.
-    pub async fn cause_of_lasting(
+    /// What to report in the place of an `error` in reading `checkpoint`, if that names an object which is
+    /// [unreadable](super::bad_medium).
+    pub async fn find_unreadable(
         &self,
         checkpoint: &KeptCheckpoint,
-        error: SheafError,
-    ) -> SheafError {
-        let named = objects_named_in(&error).next();
-        let Some(object) = named.filter(|_| error.status == Status::Unavailable) else {
-            return error;
-        };
+        error: &SheafError,
+    ) -> Option<SheafError> {
+        let object =
+            objects_named_in(error).next().filter(|_| error.status == Status::Unavailable)?;
         // If the description cannot be read either, the whole file system may be out of order.
-        if !self
-            .get(checkpoint.number)
-            .await
-            .is_ok_and(|it| it.is_some_and(|it| it.description.is_ok()))
-        {
-            return error;
-        }
-        let path = object_path(&checkpoint.root.dir, object);
-        self.folder.find_bad_medium(&path).await.unwrap_or(error)
+        self.get(checkpoint.number).await.ok()??.description.ok()?;
+        let why = self.folder.find_bad_medium(&object_path(&checkpoint.root.dir, object)).await?;
+        let number = checkpoint.number;
+        Some(self.with_advice(number, self.unreadable(number, &why)).await)
     }
 
-    /// Names the newest checkpoint that has all its files, and shares none that `damage` is about.
-    async fn advice(&self, damaged: Checkpoint, damage: &SheafError) -> Result<String, SheafError> {
+    /// Adds to the `flaw` of checkpoint `number` how to go on without it.
+    async fn with_advice(&self, number: Checkpoint, flaw: SheafError) -> SheafError {
+        // Nobody is advised to remove a checkpoint that is only closed, or behind a link.
+        if flaw.status == Status::Denied || sheaf_core::folder::is_link_on_the_way(&flaw) {
+            return flaw;
+        }
         let file = &self.file;
-        for number in self.numbers().await?.into_iter().rev().filter(|number| *number != damaged) {
-            let Some(Found { description: Ok(other), .. }) =
-                self.get_even_if_closed(number).await?
-            else {
-                continue;
+        let Ok(other) = self.newest_other_than(number, &flaw).await else { return flaw };
+        let advice = match other {
+            Some(other) if flaw.status == Status::Corrupt => format!(
+                "The newest that is whole is checkpoint {other}: `sheaf verify {file}` checks its \
+                 bytes, and `sheaf rm {file} --after {other}` goes back to it"
+            ),
+            Some(other) if other < number => format!(
+                "To give it up for good, `sheaf rm {file} --after {other}` goes back to checkpoint {other}"
+            ),
+            Some(other) => format!("Checkpoint {other} is newer"),
+            None => format!(
+                "No other checkpoint of {file} is known to be whole: see `sheaf verify {file}`"
+            ),
+        };
+        flaw.status.because(format!("{}. {advice}", flaw.message))
+    }
+
+    /// The newest checkpoint but the `flawed` one that has all its files, and shares none that the `flaw` is about.
+    async fn newest_other_than(
+        &self,
+        flawed: Checkpoint,
+        flaw: &SheafError,
+    ) -> Result<Option<Checkpoint>, SheafError> {
+        for number in self.numbers().await?.into_iter().rev().filter(|number| *number != flawed) {
+            let Some(found) = self.get_even_if_closed(number).await? else { continue };
+            let other = match found.description {
+                Ok(other) => other,
+                // It may be whole, and going back past damage would remove it too.
+                Err(why) if flaw.status == Status::Corrupt && why.status != Status::Corrupt => {
+                    break;
+                }
+                Err(_) => continue,
             };
-            let shares_it =
-                objects_named_in(damage).any(|object| other.objects.contains_key(&object));
-            if !shares_it && matches!(self.condition(number).await?, Condition::Whole(_)) {
-                return Ok(format!(
-                    ". The newest that is whole is checkpoint {number}: `sheaf verify {file}` checks \
-                     its bytes, and `sheaf rm {file} --after {number}` goes back to it"
-                ));
+            let shares_it = objects_named_in(flaw).any(|it| other.objects.contains_key(&it));
+            if !shares_it && matches!(self.condition_of(&other).await?, Condition::Whole(_)) {
+                return Ok(Some(number));
             }
         }
-        Ok(format!(
-            ". No other checkpoint of {file} is known to be whole: see `sheaf verify {file}`"
-        ))
+        Ok(None)
     }
 }

@@ -7,7 +7,7 @@
 //! | a file of it is missing or cut short | the lengths |
 //! | a file of it is on a stuck storage target | its silence |
 //! | its flat image may have been edited | the time of the last write, which is no longer that in its mark |
-//! | a job or `sheaf verify` has met rot in it | a note in its directory |
+//! | a job or `sheaf verify` has met rot in it, or a file that is [unreadable](super::bad_medium) | a note in its directory |
 //!
 //! Whoever may not write there leaves his note in `.sheaf/damaged`.
 //!

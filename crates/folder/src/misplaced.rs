@@ -74,8 +74,14 @@ impl Folder {
     }
 
     async fn checkpoint_at(&self, dir: &str) -> Result<Option<KeptCheckpoint>, SheafError> {
-        let bytes = if_visible(self.read(&path_in(dir, DESCRIPTION)).await)?;
-        Ok(bytes.and_then(|bytes| Some(from_file::<Description>(&bytes).ok()?.checkpoint)))
+        let path = path_in(dir, DESCRIPTION);
+        let Some(bytes) = if_visible(self.read(&path).await)? else { return Ok(None) };
+        match from_file::<Description>(&bytes) {
+            Ok(description) => Ok(Some(description.checkpoint)),
+            Err(why) if why.status() == Status::Corrupt => Ok(None),
+            // A later version has saved it, and it may be the newest.
+            Err(why) => Err(why.at(self.files.show(&path))),
+        }
     }
 }
 

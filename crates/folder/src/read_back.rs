@@ -88,9 +88,8 @@ impl Folder {
     async fn read_back_committed(&self, root: &Root) -> Result<(), SheafError> {
         let path = format!("{}/{DESCRIPTION}", root.dir);
         self.files.drop_cached(&path).await.map_err(self.files.error("read", &path))?;
-        if from_file::<Description>(&self.read_stored(&path).await?.unwrap_or_default()).is_err() {
-            return Err(Status::Corrupt.because(format!("{} is damaged", self.files.show(&path))));
-        }
+        let stored = self.read_stored(&path).await?.unwrap_or_default();
+        from_file::<Description>(&stored).map_err(|why| why.at(self.files.show(&path)))?;
         let reader = &*self.uncached_reader(&root.dir);
         let segments = reader.manifest(root).await?.segments();
         reader.list(root).await?;

@@ -40,6 +40,7 @@ pub mod server;
 use prost::Message;
 use prost::bytes::Buf;
 use sheaf_core::codec::Malformed;
+use sheaf_core::{SheafError, Status};
 
 pub use crate::index::{Directory, ListedEntry, encode_index};
 
@@ -70,6 +71,27 @@ pub enum FormatError {
     /// They are not what any version of Sheaf writes.
     #[error("the {0} is damaged: {1}")]
     Damaged(&'static str, Malformed),
+}
+
+impl FormatError {
+    /// What a caller is told. A later version's value is whole, so nobody may pass over it as damaged.
+    pub fn status(&self) -> Status {
+        match self {
+            Self::TooNew { .. } => Status::Invalid,
+            Self::NoHeader(_) | Self::Damaged(..) => Status::Corrupt,
+        }
+    }
+
+    /// The error for a value that was read at `place`.
+    pub fn at(&self, place: impl std::fmt::Display) -> SheafError {
+        self.status().because(format!("{place}: {self}"))
+    }
+}
+
+impl From<FormatError> for SheafError {
+    fn from(error: FormatError) -> Self {
+        error.status().because(error.to_string())
+    }
 }
 
 /// A value that can be stored. To add one, give it a schema, and a sample in the golden tests.

@@ -86,7 +86,7 @@ pub trait SegmentReader: Send + Sync {
         let list = self.list(&checkpoint.root).await?;
         let room = ensure_room(list.len() * LIST_EXPANSION);
         room.map_err(|error| error.needed_for("a checkpoint's list of arrays"))?;
-        Contents::decode(&list).map_err(|error| Status::Corrupt.because(error.to_string()))
+        Ok(Contents::decode(&list)?)
     }
 
     /// The entries of `segment`.
@@ -95,7 +95,7 @@ pub trait SegmentReader: Send + Sync {
             Index::Inline(encoded) => Vec::decode(encoded),
             Index::Stored(blob) => Vec::decode(&self.read_whole(blob).await?),
         };
-        entries.map_err(|error| Status::Corrupt.because(format!("segment {}: {error}", segment.id)))
+        entries.map_err(|error| error.at(format!("segment {}", segment.id)))
     }
 }
 
@@ -214,7 +214,7 @@ pub fn encode_list(arrays: &Contents) -> Bytes {
 
 /// The manifest that was stored as `bytes`.
 pub fn decode_manifest(bytes: &[u8]) -> Result<Manifest, SheafError> {
-    Manifest::decode(bytes).map_err(|error| Status::Corrupt.because(error.to_string()))
+    Ok(Manifest::decode(bytes)?)
 }
 
 /// Those of `parts` that have bytes of the `blobs`.

@@ -114,7 +114,7 @@ impl StoredIndex<'_> {
         if let Some(reach) = Directory::reach(&head).filter(|reach| *reach > first_read) {
             head = self.read(ByteRange::at(0, reach)).await?;
         }
-        Directory::decode(&head).map_err(|why| self.damaged(why))
+        Directory::decode(&head).map_err(|why| why.at(format!("segment {}", self.segment.id)))
     }
 
     async fn excerpt(

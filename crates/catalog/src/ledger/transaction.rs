@@ -7,7 +7,7 @@ use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, KeptCheckpoint, OpenAttempt, Purpose, Run, RunOutcomes};
 use sheaf_core::tally::{RecordSize, Tally, record_bytes};
 use sheaf_core::{AttemptId, Checkpoint, FileName, Outcome, RunId};
-use sheaf_format::{Stored, checked, version_of};
+use sheaf_format::{FormatError, Stored, checked, version_of};
 
 use super::damage::{tally_of, value_of};
 use crate::keys::{FILES, Key, OPEN, RUNS, is_replicated};
@@ -65,8 +65,13 @@ fn unreadable(key: &str) -> CatalogError {
 }
 
 fn parse<T: Stored>(key: &str, stored: &[u8]) -> Result<T, CatalogError> {
-    T::decode(value_of(key, stored)?)
-        .map_err(|error| CatalogError::Unreachable(format!("at its key {key:?}, {error}")))
+    T::decode(value_of(key, stored)?).map_err(|error| match error {
+        // The catalog is in order, and no wait would make this one file readable.
+        FormatError::TooNew { .. } if T::KIND == File::KIND => {
+            CatalogError::Refused(error.at(format!("at the catalog's key {key:?}")))
+        }
+        _ => CatalogError::Unreachable(format!("at its key {key:?}, {error}")),
+    })
 }
 
 fn run_bytes_in(values: &BTreeMap<String, Vec<u8>>) -> u64 {

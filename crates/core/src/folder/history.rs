@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZero;
 
-use super::{FilePolicy, FolderOptions, Outline, Place};
+use super::{FilePolicy, FolderOptions, Outline, Place, is_link_on_the_way};
 use crate::draft::DraftOrigin;
 use crate::records::{ExpiredSeries, File, KeptCheckpoint, Numbers};
 use crate::{AttemptId, Checkpoint, FileName, ObjectId, SheafError, Status};
@@ -43,7 +43,8 @@ pub struct Description {
 pub struct Found {
     /// Its name.
     pub number: Checkpoint,
-    /// Its description, or the damage that keeps that from being read.
+    /// Its description, or what keeps that from being read. Only [`Status::Corrupt`] is damage. A lasting I/O
+    /// error is [`Status::Unavailable`], and a later version's format is [`Status::Invalid`].
     pub description: Result<Description, SheafError>,
     /// What stands in for a description that has not answered in time. Only a save accepts that.
     pub outline: Option<Outline>,
@@ -59,6 +60,17 @@ impl Found {
     pub fn outlined(number: Checkpoint, outline: Outline) -> Self {
         let why = format!("the description of checkpoint {number} does not answer");
         Self { number, description: Err(Status::Unavailable.because(why)), outline: Some(outline) }
+    }
+
+    /// Fails if a later version has written its description. That version may have rules for the next
+    /// checkpoint which this one does not know.
+    pub fn refuse_later_format(&self) -> Result<(), SheafError> {
+        match &self.description {
+            Err(why) if why.status == Status::Invalid && !is_link_on_the_way(why) => {
+                Err(why.clone())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The policy under which it was saved, as far as damage allows.

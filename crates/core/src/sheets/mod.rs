@@ -9,6 +9,7 @@
 #[cfg(test)]
 mod tests;
 
+use crate::extents::Extents;
 use crate::image::Manifest;
 use crate::listing::{NodeLists, RankList};
 use crate::message::share::RankRanges;
@@ -72,6 +73,11 @@ pub fn takers(lists: &NodeLists, sheet: ByteRange) -> Vec<RankRanges> {
         bytes: list.bytes_within(sheet) as u32,
     };
     lists.iter().map(of_rank).filter(|ranges| ranges.bytes > 0).collect()
+}
+
+/// For each rank, the bytes that it wants of `range`.
+pub fn wanted_by_each(lists: &NodeLists, range: ByteRange) -> impl Iterator<Item = Extents> + '_ {
+    lists.iter().map(move |(_, list)| list.within(range).collect())
 }
 
 /// Cuts what a rank takes of a sheet into parts of so many bytes at `most`.

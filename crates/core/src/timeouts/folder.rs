@@ -52,8 +52,8 @@ pub const FOLDER_UNRECORDED: Duration = Duration::from_secs(22);
 /// Failed renewals of a lease that are no further apart count as one outage. One is due every 4 s.
 pub const FOLDER_FAILURE_GAP: Duration = Duration::from_secs(5);
 
-/// For how long the read of a description must fail as on a bad disk before it counts as damaged. It is
-/// the longest outage that a job is promised to survive.
+/// For how long the read of a description must fail as on a bad disk before the file's other
+/// checkpoints are used without it. It is the longest outage that a job is promised to survive.
 pub const FOLDER_LASTING_ERROR: Duration = Duration::from_secs(20);
 
 /// A save is suspected after so long a silence of its run, and is aborted after as long again. A job

@@ -79,7 +79,7 @@ impl CachedWindow {
         // Segments interleave, so nearly all of the window would otherwise be zeroed first.
         let mut output = Output { ready: if has_no_hole { window.len() } else { 0 }, window };
         for (part, span) in reads {
-            let chunks = reader.read_entry(&part.entry, *span, None).await?;
+            let chunks = part.read(&**reader, *span, wanted).await?;
             part.copy_out((span.start, &chunks), wanted, wanted, &mut output);
         }
         output.window[output.ready..].fill(0);

@@ -5,6 +5,7 @@
 
 mod cached;
 mod fills;
+mod gaps;
 mod in_place;
 mod indexes;
 mod runs;
@@ -313,7 +314,7 @@ impl Image {
                         let Some(span) = part.span(wanted) else { continue };
                         let room = memory.reserve(self.room_for(&part, span));
                         let permit = meanwhile(room, &mut fetching, &mut apply).await?;
-                        fetching.push_back(self.fetch(part, span, permit));
+                        fetching.push_back(self.fetch(part, span, wanted, permit));
                     }
                 }
             }
@@ -340,9 +341,10 @@ impl Image {
         &self,
         part: EntryRange,
         span: ByteRange,
+        wanted: &Extents,
         permit: Permit,
     ) -> Result<(EntryRange, Chunks), SheafError> {
-        let chunks = self.reader.read_entry(&part.entry, span, None).await?;
+        let chunks = part.read(&*self.reader, span, wanted).await?;
         Ok((part, Chunks { chunks, start: span.start, _permit: permit }))
     }
 }
@@ -397,6 +399,21 @@ impl Slice<'_> {
 }
 
 impl EntryRange {
+    /// Reads the `span` of the entry's data that has the `wanted` bytes. Only those are sure to be right.
+    async fn read(
+        &self,
+        reader: &dyn SegmentReader,
+        span: ByteRange,
+        wanted: &Extents,
+    ) -> Result<Vec<Bytes>, SheafError> {
+        let needed = || {
+            let copies = self.copies(wanted, wanted);
+            let spans = copies.map(|(length, from, _)| ByteRange::at(from, length));
+            gaps::joined(spans, gaps::shortest_gap(reader))
+        };
+        gaps::read_with_gaps(reader, &self.entry, span, None, needed).await
+    }
+
     /// How many bytes to copy, from where in the entry's data, to where in the window. In order.
     fn copies<'a>(
         &'a self,

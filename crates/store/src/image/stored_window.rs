@@ -8,6 +8,7 @@ use sheaf_core::image::{Blob, Entry};
 use sheaf_core::{ByteRange, SheafError, Status};
 use sheaf_net::{Buffer, Permit};
 
+use super::gaps::{joined, read_with_gaps, shortest_gap};
 use super::indexes;
 use crate::SegmentReader;
 
@@ -56,19 +57,18 @@ impl StoredWindow {
                 span.end.next_multiple_of(block).min(whole.end),
             )
         };
-        let mut spans = Vec::from_iter(needed);
-        join(&mut spans, gap);
-        spans = spans.iter().map(blocks).collect();
+        let needed = joined(needed, shortest_gap(reader));
+        let mut spans = Vec::from_iter(joined(needed.iter().copied(), gap).iter().map(blocks));
         spans.sort_unstable();
-        join(&mut spans, gap);
+        spans = joined(spans, gap);
         let footprint = |span: &ByteRange| reader.footprint(&entry.data, *span);
         if spans.iter().map(footprint).sum::<usize>() > footprint(&whole) {
-            join(&mut spans, whole.len());
+            spans = joined(spans, whole.len());
         }
         let mut place = place(spans.iter().map(|span| span.len() as usize).sum());
         let read = |span: &ByteRange| {
             let place = place.as_mut().and_then(|rest| rest.split_to(span.len() as usize));
-            reader.read_entry(entry, *span, place)
+            read_with_gaps(reader, entry, *span, place, || needed.clone())
         };
         let reads = Vec::from_iter(spans.iter().map(read));
         let chunks_of_spans = try_join_all(reads).await?;
@@ -103,15 +103,4 @@ impl StoredWindow {
             Some((number, chunk, part.relative_to(*start)))
         })
     }
-}
-
-/// Joins neighbours among `spans` that are no more than `gap` apart.
-fn join(spans: &mut Vec<ByteRange>, gap: u64) {
-    spans.dedup_by(|next, last| {
-        let is_near = next.start <= last.end + gap && last.start <= next.end + gap;
-        if is_near {
-            *last = last.cover(*next);
-        }
-        is_near
-    });
 }

@@ -123,6 +123,7 @@ impl InFolder {
         };
         let look = || try_join(newest(), own.survey(options));
         let (base, Survey { policy: others, pinned }) = attempt.retrying(look).await?;
+        base.iter().try_for_each(Found::refuse_later_format)?;
         let (followed, remembered) = match &base {
             // The other look may have come before its commit.
             Some(newest) => (base.clone(), newest.policy().map(|it| it.after(others)).or(others)),
@@ -210,11 +211,12 @@ impl InFolder {
                 None => self.folder.checkpoints(file)?,
             };
             let identity = (held.number, Some(held.attempt));
-            let error = checkpoints.cause_of_lasting(held, error).await;
+            let unreadable = checkpoints.find_unreadable(held, &error).await;
+            let error = unreadable.clone().unwrap_or(error);
             let explained = retrying(context, || checkpoints.explain(identity, &error)).await?;
             let may_write =
                 self.why_unrecorded(holder.run).is_none() && within_from(&held.root.dir).is_none();
-            if explained.status == Status::Corrupt
+            if (explained.status == Status::Corrupt || unreadable.is_some())
                 && may_write
                 && let Err(why) = checkpoints.note_rot(held.number, &error).await
             {

@@ -89,8 +89,12 @@ impl InFolder {
                 }
                 checked => report.unreadable = report.unreadable.or(checked.err()),
             }
-            if let Some(damage) =
-                report.unreadable.as_ref().filter(|it| it.status == Status::Corrupt)
+            let flaw = match &report.unreadable {
+                Some(damage) if damage.status == Status::Corrupt => Some(damage.clone()),
+                Some(error) => checkpoints.find_unreadable(kept, error).await,
+                None => None,
+            };
+            if let Some(damage) = &flaw
                 && within_from(&kept.root.dir).is_none()
                 && let Err(why) = checkpoints.note_rot_as_onlooker(kept.number, damage).await
             {
