@@ -23,8 +23,7 @@ pub enum Pin {
     KeepEvery,
     /// It was not committed where it lies now. This is worked out, and never stored.
     Copied,
-    /// Its format does not say where it was committed, and its file has more checkpoints than saves
-    /// would have left. This is never stored either.
+    /// Its format does not say where it was committed. This is never stored either.
     MayBeCopied,
 }
 

@@ -19,7 +19,7 @@ pub use self::links::{is_link_on_the_way, link_on_the_way};
 pub use self::mark::{GoneBack, Mark, Stamp};
 pub use self::names::*;
 pub use self::outline::{DirMark, Outline};
-pub use self::place::{DirIdentity, Place, Standing};
+pub use self::place::{DirIdentity, Place};
 use crate::FileName;
 pub use crate::expiry::Condition;
 

@@ -328,9 +328,8 @@ impl Checkpoints {
         let numbers = twice_if_denied(|| self.numbers()).await?;
         let older = numbers.into_iter().filter(|number| *number < newest.number);
         let older = for_all(older, async |number| self.get_even_if_closed(number).await).await?;
-        let mut directories = Vec::from_iter(older.into_iter().flatten().chain([newest]));
-        self.work_out_pins(&mut directories).await?;
-        Ok(record_of(directories))
+        let directories = Vec::from_iter(older.into_iter().flatten().chain([newest]));
+        Ok(record_of(for_all(directories, |found| self.with_pin(found)).await?))
     }
 
     /// Whether the file is flat. If no description says, an image in one of its directories does.

@@ -20,16 +20,15 @@ use std::time::Duration;
 use futures::future::join3;
 use sheaf_core::expiry::{Condition, Expiry};
 use sheaf_core::folder::{
-    Asks, Description, FEW_FILES, FolderOptions, Found, Standing, group_of, object_path,
+    Asks, Description, FEW_FILES, FolderOptions, Found, group_of, object_path,
 };
 use sheaf_core::records::KeptCheckpoint;
-use sheaf_core::retry::may_pass;
 use sheaf_core::{AttemptId, Checkpoint, SheafError, Status, timeouts};
-use sheaf_net::Step;
 
 use super::Folder;
 use super::change::Change;
 use super::checkpoints::{is_damage, keep_noted_in, numbers_in};
+use super::deleting::{Standing, Unpinned};
 use super::doubt::Rotten;
 use super::objects::for_all;
 use super::pins::without_pinned;
@@ -42,7 +41,7 @@ const MOST_INSPECTED: usize = 8;
 /// When the old checkpoints expire.
 pub(super) enum Due {
     /// These do, as soon as the commit is durable.
-    Now(Result<Vec<Checkpoint>, SheafError>),
+    Now(Result<Vec<Unpinned>, SheafError>),
     /// Nothing has been looked at yet. The file has these numbers, beside those that are known to be pinned.
     AfterOutcome(Vec<Checkpoint>),
 }
@@ -50,24 +49,23 @@ pub(super) enum Due {
 /// Checkpoints that may expire, as far as lengths show. [`Change::confirm`] has the last word.
 #[derive(Default)]
 pub(super) struct PushedOut {
-    pub numbers: Vec<Checkpoint>,
+    pub checkpoints: Vec<Unpinned>,
     /// The newest that seems whole, and so stays.
     by: Option<KeptCheckpoint>,
 }
 
 /// What a look at an older checkpoint has found.
-#[derive(Clone, Copy)]
 struct Inspected {
     number: Checkpoint,
     condition: Condition,
-    standing: Standing,
+    unpinned: Option<Unpinned>,
     asks: Asks,
 }
 
 impl Inspected {
     /// A checkpoint that neither expires nor counts, since too little is known of it.
     fn unknown(number: Checkpoint, asks: Asks) -> Self {
-        Self { number, condition: Condition::Unknown, standing: Standing::Unplaced, asks }
+        Self { number, condition: Condition::Unknown, unpinned: None, asks }
     }
 }
 
@@ -78,10 +76,10 @@ fn missed(description: &Description, numbers: &[Checkpoint]) -> usize {
 }
 
 /// Those of the `inspected` that expire under the checkpoint that has this `description`, if that is whole.
-fn pushed_out_by(description: &Description, inspected: &[Inspected]) -> Vec<Checkpoint> {
+fn pushed_out_by(description: &Description, inspected: &[Inspected]) -> Vec<Unpinned> {
     let mut expiry = Expiry::new(description.policy.keep.get(), &description.checkpoint);
     let expiring = inspected.iter().filter(|it| expiry.expires(it.number, it.condition));
-    expiring.map(|older| older.number).collect()
+    expiring.filter_map(|older| older.unpinned.clone()).collect()
 }
 
 impl Folder {
@@ -136,14 +134,14 @@ impl Change {
         committed: &Description,
         numbers: Vec<Checkpoint>,
         options: FolderOptions,
-    ) -> Result<Vec<Checkpoint>, SheafError> {
+    ) -> Result<Vec<Unpinned>, SheafError> {
         let patience = timeouts::folder_expiry_patience(missed(committed, &numbers));
         let pushed_out = self.pushed_out(committed, numbers, options, Duration::ZERO).await?;
         let mut read_back = Some(committed.checkpoint.attempt);
         self.confirm(pushed_out, committed.policy.keep, &mut read_back, patience).await
     }
 
-    /// Gives the numbers of the `pushed_out`, once it is safe to remove them from a file that may `keep` so
+    /// Gives the `pushed_out`, once it is safe to remove them from a file that may `keep` so
     /// few. `read_back` remembers the save whose checkpoint this process has read to its end.
     pub(super) async fn confirm(
         &self,
@@ -151,9 +149,9 @@ impl Change {
         keep: NonZero<u32>,
         read_back: &mut Option<AttemptId>,
         patience: Duration,
-    ) -> Result<Vec<Checkpoint>, SheafError> {
-        let PushedOut { numbers, by } = pushed_out;
-        let Some(staying) = by.filter(|_| !numbers.is_empty()) else { return Ok(Vec::new()) };
+    ) -> Result<Vec<Unpinned>, SheafError> {
+        let PushedOut { checkpoints, by } = pushed_out;
+        let Some(staying) = by.filter(|_| !checkpoints.is_empty()) else { return Ok(Vec::new()) };
         if keep.get() == 1 && *read_back != Some(staying.attempt) {
             let read = Box::pin(self.folder.read_back_kept(&staying, patience)).await;
             if let Err(damage) = &read
@@ -164,7 +162,7 @@ impl Change {
             read?;
             *read_back = Some(staying.attempt);
         }
-        Ok(numbers)
+        Ok(checkpoints)
     }
 
     /// Those of the file's `numbers` that may expire under the checkpoint that has this `description`.
@@ -178,7 +176,7 @@ impl Change {
         let patience = timeouts::folder_expiry_patience(missed(description, &numbers));
         let patience = self.folder.stuck.allowing_for_slowness(patience.max(least_patience));
         let keep = description.policy.keep;
-        let inspected = self.inspect_older(description, numbers.clone(), keep, patience).await?;
+        let inspected = self.inspect_older(description, numbers.clone(), patience).await?;
         let objects = |it: &&Inspected| it.asks.may_exceed(it.number, description, options);
         if let Some(older) = inspected.iter().find(objects) {
             self.warn_none_expires(older, keep);
@@ -190,7 +188,7 @@ impl Change {
         }
         match self.inspect_newest(description, patience).await? {
             Condition::Whole(_) => {
-                Ok(PushedOut { numbers: expiring, by: Some(description.checkpoint.clone()) })
+                Ok(PushedOut { checkpoints: expiring, by: Some(description.checkpoint.clone()) })
             }
             Condition::Unknown | Condition::Pinned => Ok(PushedOut::default()),
             // It neither counts nor replaces any. But an earlier commit may have left some behind.
@@ -199,16 +197,15 @@ impl Change {
                 extra.policy.keep = extra.policy.keep.saturating_add(1);
                 extra.checkpoint.replaces = 0;
                 extra.checkpoint.pin = None;
-                let inspected =
-                    Box::pin(self.inspect_older(&extra, numbers, keep, patience)).await?;
-                let numbers = pushed_out_by(&extra, &inspected);
+                let inspected = Box::pin(self.inspect_older(&extra, numbers, patience)).await?;
+                let checkpoints = pushed_out_by(&extra, &inspected);
                 let whole = inspected.iter().find(|it| matches!(it.condition, Condition::Whole(_)));
-                let Some(whole) = whole.filter(|_| !numbers.is_empty()) else {
+                let Some(whole) = whole.filter(|_| !checkpoints.is_empty()) else {
                     return Ok(PushedOut::default());
                 };
                 let found = self.checkpoints.get_unless_stuck(whole.number, patience).await;
                 let found = found.unwrap_or(Ok(None))?.and_then(|it| it.description.ok());
-                Ok(PushedOut { numbers, by: found.map(|it| it.checkpoint) })
+                Ok(PushedOut { checkpoints, by: found.map(|it| it.checkpoint) })
             }
         }
     }
@@ -242,12 +239,10 @@ impl Change {
     }
 
     /// Looks at the checkpoints before the one that has this `description`, the newest first, if any could expire.
-    /// Saves would have left at most `usual` of them.
     async fn inspect_older(
         &self,
         description: &Description,
         numbers: Vec<Checkpoint>,
-        usual: NonZero<u32>,
         patience: Duration,
     ) -> Result<Vec<Inspected>, SheafError> {
         let mut older = numbers.clone();
@@ -281,12 +276,6 @@ impl Change {
             trial.expires(older.number, older.condition);
         }
         inspected.extend(for_all(rest, |it| inspect(it, trial.has_enough())).await?);
-        let standings = Vec::from_iter(inspected.iter().map(|older| older.standing));
-        for (older, pin) in inspected.iter_mut().zip(Standing::pins(&standings, usual)) {
-            if pin.is_some() {
-                older.condition = Condition::Pinned;
-            }
-        }
         Ok(inspected)
     }
 
@@ -306,13 +295,14 @@ impl Change {
         let standing = self.checkpoints.standing_of(&description).await?;
         let condition = match standing {
             Standing::Pinned(_) => Condition::Pinned,
-            _ if is_surplus => {
+            Standing::Gone => Condition::Unknown,
+            Standing::Unpinned(_) if is_surplus => {
                 self.check_open(&description).await.map(|()| Condition::Incomplete)?
             }
-            _ => self.condition_given(&description, rotten, patience).await?,
+            Standing::Unpinned(_) => self.condition_given(&description, rotten, patience).await?,
         };
         let asks = Asks::ToKeep(description.policy.keep);
-        Ok(Some(Inspected { number, condition, standing, asks }))
+        Ok(Some(Inspected { number, condition, unpinned: standing.unpinned(), asks }))
     }
 
     /// All that is known of a checkpoint that has not answered.
@@ -338,33 +328,9 @@ impl Change {
         for_all(BTreeMap::from_iter(objects).into_values(), find).await.map(drop)
     }
 
-    /// Removes the checkpoints of these `numbers`, the oldest first. One that stays holds up no other.
-    ///
-    /// # Errors
-    /// If another try may remove more.
-    pub(super) async fn expire(&self, numbers: Vec<Checkpoint>) -> Result<(), SheafError> {
-        let mut result = Ok(());
-        for number in numbers.into_iter().rev() {
-            self.folder.host.step(Step::Expiring).await;
-            let Err(why) = self.remove_checkpoint(number).await else {
-                self.keep_if_held(number).await;
-                continue;
-            };
-            // Another change has ended the turn, and the rest is up to that one.
-            if !self.folder.exists(&self.dir_in_turn()).await? {
-                return Err(why);
-            }
-            self.warn_cannot_expire(number, &why);
-            if may_pass(&why) {
-                result = Err(why);
-            }
-        }
-        result
-    }
-
     /// As [`Self::expire`], for a save whose success does not depend on it.
-    pub(super) async fn expire_or_leave(&self, numbers: Result<Vec<Checkpoint>, SheafError>) {
-        if let Err(why) = async { self.expire(numbers?).await }.await {
+    pub(super) async fn expire_or_leave(&self, expired: Result<Vec<Unpinned>, SheafError>) {
+        if let Err(why) = async { self.expire(expired?).await }.await {
             tracing::info!("old checkpoints are left to the next save: {why}");
         }
     }
@@ -386,7 +352,7 @@ impl Change {
         }
     }
 
-    fn warn_cannot_expire(&self, number: Checkpoint, why: &SheafError) {
+    pub(super) fn warn_cannot_expire(&self, number: Checkpoint, why: &SheafError) {
         let file = &self.checkpoints.file;
         if why.status != Status::Denied {
             return tracing::warn!("checkpoint {number} of {file} cannot expire now: {why}");

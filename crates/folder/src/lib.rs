@@ -9,6 +9,7 @@
 //! | a checkpoint is built, and committed by one rename | [`save`] |
 //! | what it inherits is checked | [`inherited`], [`read_through`] |
 //! | old ones expire, and one that is in doubt does not count towards `keep` | [`expiry`], [`doubt`] |
+//! | nothing is deleted that has not been read to be unpinned and superseded | [`deleting`] |
 //! | some are pinned, and those that were copied in count as such | [`pins`], [`survey`] |
 //! | one that a command is reading outlasts its expiry | [`holds`] |
 //! | damaged ones that a job has passed over are set aside | [`passed_over`] |
@@ -39,6 +40,7 @@ mod bad_medium;
 mod calls;
 mod change;
 mod checkpoints;
+mod deleting;
 mod displace;
 mod doubt;
 mod draft;

@@ -14,6 +14,7 @@ use sheaf_core::timeouts::{FOLDER_LASTING_ERROR, FOLDER_SLOWEST_LOOK};
 use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status};
 
 use super::change::Change;
+use super::deleting::Unpinned;
 use super::objects::for_all;
 use super::ownership::unless_unreadable;
 use super::pins::without_pinned;
@@ -28,7 +29,7 @@ fn is_worth_repeating(error: &SheafError) -> bool {
 
 impl Folder {
     /// Does what the last commit of each file has left undone, for a job with these `options` that has found
-    /// no room. It also frees what has been set aside.
+    /// no room.
     pub async fn expire_overdue(&self, options: FolderOptions) {
         let folder = self.clone();
         // In the background, since a change that is dropped halfway would keep its turn.
@@ -45,9 +46,8 @@ impl Folder {
             let all_work = Vec::from_iter(files.iter().map(Work::of));
             let mut has_failed = for_all(all_work, fails).await?.contains(&true);
             let free = async |file: FileName| {
-                let own = folder.checkpoints(&file)?;
-                if let Err(why) = own.free_held().await.and(own.free_set_aside().await) {
-                    tracing::info!("what was set aside of {file} cannot be freed: {why}");
+                if let Err(why) = folder.checkpoints(&file)?.free_held().await {
+                    tracing::info!("what is held of {file} cannot be freed: {why}");
                 }
                 Ok(())
             };
@@ -160,7 +160,7 @@ impl Change {
         options: FolderOptions,
         caught_up: Option<AttemptId>,
         read_back: &mut Option<AttemptId>,
-    ) -> Result<Vec<Checkpoint>, SheafError> {
+    ) -> Result<Vec<Unpinned>, SheafError> {
         let Some(newest) = self.checkpoints.newest_in_time().await? else { return Ok(Vec::new()) };
         let mut newest = newest.description?;
         if newest.checkpoint.is_provisional() {
@@ -192,17 +192,18 @@ impl Change {
         let options = FolderOptions { keep: None, ..options };
         let mut pushed_out =
             self.pushed_out(&newest, numbers, options, FOLDER_SLOWEST_LOOK).await?;
-        let overdue = &mut pushed_out.numbers;
+        let overdue = &mut pushed_out.checkpoints;
         // The others were copied in, and a save that may yet fail must not take them.
-        overdue.retain(|number| newest.follows(*number));
-        if let Some(put_back) = self.last_put_back(overdue, &newest).await? {
-            overdue.retain(|number| *number > put_back);
+        overdue.retain(|old| newest.follows(old.number()));
+        let numbers = Vec::from_iter(overdue.iter().map(Unpinned::number));
+        if let Some(put_back) = self.last_put_back(&numbers, &newest).await? {
+            overdue.retain(|old| old.number() > put_back);
         }
         if overdue.is_empty() || !self.is_in_order(&newest, caught_up).await? {
             return Ok(Vec::new());
         }
         // One that was copied here has pushed nothing out, and pushes nothing out now.
-        if newest.place.is_some() && !self.checkpoints.is_at_home(&newest).await? {
+        if !self.checkpoints.is_at_home(&newest).await? {
             return Ok(Vec::new());
         }
         // If its save kept one, it may have left the others because it could not read it back.
@@ -246,7 +247,8 @@ impl Change {
             let (number, next) = (pair[0], pair[1]);
             // Checkpoints expire oldest first, so a commit that is cut short leaves no gap.
             let next = self.checkpoints.get(next).await?.and_then(|it| it.description.ok());
-            let is_below_gap = next.is_some_and(|next| {
+            // Without that description, nothing shows that there is none.
+            let is_below_gap = next.is_none_or(|next| {
                 let base = next.earlier.last().map_or(0, |series| series.last);
                 // A close that replaces an earlier one leaves a gap of its own.
                 base > number.0 && next.checkpoint.replaces == 0

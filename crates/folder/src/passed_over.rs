@@ -1,14 +1,12 @@
-//! Setting aside the damaged checkpoints that a job has passed over, and freeing them for lack of room.
+//! Setting aside the damaged checkpoints that a job has passed over. [`super::deleting`] says when they are freed.
 //!
 //! It is going back, except for where the checkpoints end up. They are renamed into the turn as any that are
-//! removed, so a holder that has lost its turn moves nothing. Whoever ends the turn moves them on.
+//! removed, so a holder that has lost its turn moves nothing. Whoever ends the turn moves them on, or else
+//! puts them back. Their new name is `NUMBER@RANDOM-after-RESUMED`.
 
-use sheaf_core::expiry::Pin;
-use sheaf_core::folder::{DESCRIPTION, Description, SET_ASIDE};
+use sheaf_core::folder::{SET_ASIDE, parse_checkpoint};
 use sheaf_core::records::File;
-use sheaf_core::retry::may_pass;
 use sheaf_core::{Checkpoint, FileName, SheafError, Status};
-use sheaf_format::folder::from_file;
 
 use super::change::Change;
 use super::{Checkpoints, Folder};
@@ -22,6 +20,18 @@ pub(super) enum Fate {
 
 /// In the turn, what the name of a checkpoint ends with that is to be set aside.
 const TO_SET_ASIDE: &str = "-passed-over";
+
+/// In the name of one that has been set aside, what comes before the number that its file went back to.
+const AFTER: &str = "-after-";
+
+/// The newest checkpoint that the file may have had once that of this `name` had been set aside.
+pub(super) fn resumed_from(name: &str) -> Option<Checkpoint> {
+    match name.split_once(AFTER) {
+        Some((_, resumed)) => resumed.parse().ok().map(Checkpoint),
+        // Sheaf 0.3 did not say.
+        None => Some(Checkpoint(parse_checkpoint(name.split_once('@')?.0)?.0.saturating_sub(1))),
+    }
+}
 
 impl Fate {
     /// Tells checkpoint `number`, and this fate, from all else that its change [removes](Change::remove).
@@ -42,7 +52,16 @@ impl Folder {
         number: Checkpoint,
         seen: &File,
     ) -> Result<(), SheafError> {
-        self.take_away(file, Some(number), seen, Fate::SetAside).await
+        self.take_away(file, Some(number), seen, Fate::SetAside).await?;
+        // Whoever has ended the turn may have had to put one back, and the job's save would inherit from that.
+        let checkpoints = self.checkpoints(file)?;
+        let Some(newest) = checkpoints.newest().await? else { return Ok(()) };
+        if newest.number > number && seen.identities().any(|it| it == newest.identity()) {
+            let shown = self.files.show(&checkpoints.set_aside_dir());
+            let why = format!("checkpoint {} of {file} cannot be moved to {shown}", newest.number);
+            return Err(Status::Unavailable.because(why));
+        }
+        Ok(())
     }
 }
 
@@ -58,37 +77,22 @@ impl Checkpoints {
         path: &str,
         label: &str,
     ) -> Result<(), SheafError> {
-        let Some(number) = label.strip_suffix(TO_SET_ASIDE) else { return Ok(()) };
+        let number = label.strip_suffix(TO_SET_ASIDE).and_then(parse_checkpoint);
+        let Some(number) = number else { return Ok(()) };
         let (folder, dir) = (&self.folder, self.set_aside_dir());
         let finish = async || {
+            // Nothing is committed before the turn has ended.
+            let resumed = self.numbers().await?.pop().unwrap_or_default();
+            let name = format!("{number}@{:016x}{AFTER}{resumed}", folder.host.random());
             folder.make_own_dir(&dir).await?;
-            folder.rename_once(path, &format!("{dir}/{number}@{:016x}", folder.host.random())).await
+            folder.rename_once(path, &format!("{dir}/{name}")).await
         };
-        match folder.with_room(&finish).await {
-            // Otherwise the turn could never end, and nobody could save.
-            Err(why) if !may_pass(&why) || why.status == Status::NoSpace => {
-                tracing::warn!("damaged checkpoint {number} of {} is deleted: {why}", self.file);
-                Ok(())
-            }
-            finished => finished,
-        }
-    }
-
-    /// Deletes all that has been set aside, unless it was pinned by hand.
-    pub(super) async fn free_set_aside(&self) -> Result<(), SheafError> {
-        let (folder, dir) = (&self.folder, self.set_aside_dir());
-        let Some(names) = folder.list_if_present(&dir).await? else { return Ok(()) };
-        for name in names {
-            let path = format!("{dir}/{name}");
-            let stored = folder.read(&format!("{path}/{DESCRIPTION}")).await.ok().flatten();
-            let description = stored.and_then(|bytes| from_file::<Description>(&bytes).ok());
-            if description.is_none_or(|it| it.checkpoint.pin != Some(Pin::ByHand)) {
-                tracing::warn!("freeing {} for lack of room", folder.files.show(&path));
-                folder.remove_tree(&path).await?;
-            }
-        }
-        folder.files.remove_dir(&dir).await.ok();
-        Ok(())
+        let Err(why) = folder.with_room(&finish).await else { return Ok(()) };
+        // Otherwise the turn could never end, and nobody could save or remove anything.
+        tracing::warn!("checkpoint {number} of {} is put back: {why}", self.file);
+        let home = self.dir_of(number);
+        folder.with_room_to_remove(|| folder.rename_once(path, &home)).await?;
+        folder.sync_dir(&self.dir).await
     }
 }
 
@@ -99,7 +103,7 @@ impl Change {
     }
 
     /// Lets this change replace the flat file if that is the image of a checkpoint above `number`, however
-    /// damaged. Its bytes are set aside with that checkpoint, so nothing is destroyed.
+    /// damaged. Its bytes are set aside with that checkpoint, and are never freed if they were edited.
     pub(super) async fn vet_image_above(&self, number: Checkpoint) -> Result<(), SheafError> {
         let Some(target) = self.target_stamp().await? else { return Ok(()) };
         for later in self.checkpoints.numbers().await?.into_iter().filter(|it| *it > number) {

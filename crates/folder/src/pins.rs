@@ -15,7 +15,7 @@ use std::io::ErrorKind;
 use futures::future::try_join;
 use sheaf_core::expiry::Pin;
 use sheaf_core::folder::{
-    DESCRIPTION, Description, Found, Place, Standing, parse_unpinned_note, unpinned_note,
+    DESCRIPTION, Description, Found, Place, parse_unpinned_note, unpinned_note,
 };
 use sheaf_core::records::{Identity, Numbers, changed_during_removal};
 use sheaf_core::{Checkpoint, FileName, SheafError, Status};
@@ -23,7 +23,6 @@ use sheaf_format::folder::to_file;
 
 use super::change::Change;
 use super::checkpoints::twice_if_denied;
-use super::objects::for_all;
 use super::{Checkpoints, Folder, Save};
 
 /// A save looks at each of so few pinned checkpoints for itself, and so unpinning needs no note.
@@ -44,7 +43,7 @@ impl Folder {
 
 impl Checkpoints {
     /// The place of the directory `dir` in this `FILE.sheaf`, unless it has gone.
-    async fn place_of(&self, dir: &str) -> Result<Option<Place>, SheafError> {
+    pub(super) async fn place_of(&self, dir: &str) -> Result<Option<Place>, SheafError> {
         let (home, dir) = try_join(self.folder.stamp(&self.dir), self.folder.stamp(dir)).await?;
         Ok(home.zip(dir).map(|(home, dir)| Place { home: home.into(), dir: dir.into() }))
     }
@@ -55,38 +54,13 @@ impl Checkpoints {
         Ok(description.place.zip(here).is_some_and(|(was, here)| was.may_be(here)))
     }
 
-    /// The standing of the checkpoint that has this `description`.
-    pub(super) async fn standing_of(
-        &self,
-        description: &Description,
-    ) -> Result<Standing, SheafError> {
-        if let Some(pin) = description.checkpoint.pin {
-            return Ok(Standing::Pinned(pin));
+    /// Gives the checkpoint that was `found` the pin that it counts as having.
+    pub(super) async fn with_pin(&self, mut found: Found) -> Result<Found, SheafError> {
+        if let Ok(description) = &mut found.description {
+            let standing = twice_if_denied(|| self.standing_of(description)).await?;
+            description.checkpoint.pin = standing.pin();
         }
-        let here = self.place_of(&self.dir_of(description.checkpoint.number)).await?;
-        // One that has just gone is nothing to keep.
-        Ok(here.map_or(Standing::Own, |here| Standing::of(description, here)))
-    }
-
-    /// Gives each checkpoint among these `directories`, which are all of the file's, the pin that it
-    /// counts as having.
-    pub(super) async fn work_out_pins(&self, directories: &mut [Found]) -> Result<(), SheafError> {
-        let Some(keep) = directories.iter().filter_map(Found::policy).map(|it| it.keep).max()
-        else {
-            return Ok(());
-        };
-        let described = directories.iter().map(|found| found.description.as_ref().ok().cloned());
-        let standing = async |description: Option<Description>| match description {
-            Some(description) => twice_if_denied(|| self.standing_of(&description)).await,
-            None => Ok(Standing::Unplaced),
-        };
-        let standings = for_all(Vec::from_iter(described), standing).await?;
-        for (found, pin) in directories.iter_mut().zip(Standing::pins(&standings, keep)) {
-            if let Ok(description) = &mut found.description {
-                description.checkpoint.pin = pin;
-            }
-        }
-        Ok(())
+        Ok(found)
     }
 
     /// Removes the notes of unpinning among the `names` in `FILE.sheaf` whose checkpoints are not among

@@ -370,7 +370,7 @@ impl Save {
         }
         // Only now is the new checkpoint durable, and a flat file no longer one of the old.
         let late_expiry = match expiry {
-            Due::Now(numbers) => self.change.expire_or_leave(numbers).map(|()| None).await,
+            Due::Now(expired) => self.change.expire_or_leave(expired).map(|()| None).await,
             Due::AfterOutcome(numbers) => Some((description.clone(), numbers)),
         };
         let success = Verdict::Decided(Ok(*description.checkpoint.report.clone()));

@@ -1,6 +1,6 @@
 //! What a save must know of all a file's checkpoints before it begins: the file's policy, and their pins.
 
-use sheaf_core::folder::{Description, FilePolicy, FolderOptions, Format, Found, Standing};
+use sheaf_core::folder::{Description, FilePolicy, FolderOptions, Format, Found};
 use sheaf_core::records::Numbers;
 use sheaf_core::{Checkpoint, SheafError, Status, timeouts};
 
@@ -49,8 +49,8 @@ impl Checkpoints {
         let noted = keep_noted_in(&names).filter(|_| !numbers.is_empty());
         let noted = noted.map(|keep| FilePolicy { format: Format::Segments, keep });
         let policy = noted.map(|noted| noted.after(policy)).or(policy);
-        if let Some(policy) = policy.filter(|it| (it.keep.get() as usize) < unknown.len()) {
-            pinned.extend(self.pinned_among(read, policy).await?);
+        if policy.is_some_and(|it| (it.keep.get() as usize) < unknown.len()) {
+            pinned.extend(self.pinned_among(read).await?);
             pinned.sort_unstable();
         }
         Ok(Survey { policy, pinned: Numbers::of(pinned) })
@@ -82,16 +82,16 @@ impl Checkpoints {
         })
     }
 
-    /// Those of the `described` checkpoints that are pinned, in a file that has this `policy`.
+    /// Those of the `described` checkpoints that are pinned.
     async fn pinned_among(
         &self,
         described: Vec<Description>,
-        policy: FilePolicy,
     ) -> Result<Vec<Checkpoint>, SheafError> {
-        let numbers = Vec::from_iter(described.iter().map(|it| it.checkpoint.number));
-        let standing = async |description: Description| self.standing_of(&description).await;
-        let pins = Standing::pins(&for_all(described, standing).await?, policy.keep);
-        Ok(numbers.into_iter().zip(pins).filter_map(|(number, pin)| pin.map(|_| number)).collect())
+        let if_pinned = async |description: Description| {
+            let pin = self.standing_of(&description).await?.pin();
+            Ok(pin.map(|_| description.checkpoint.number))
+        };
+        Ok(for_all(described, if_pinned).await?.into_iter().flatten().collect())
     }
 
     /// The directory `number`, unless it has gone, is closed, or says nothing in time.

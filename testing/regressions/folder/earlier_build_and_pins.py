@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Promises 44 and 182. An earlier build lets no pinned checkpoint expire. Its own checkpoints do not say where they were committed,
-so they count as pinned if their file has more than `keep` would have left, and otherwise expire as before."""
+so they count as pinned until they are unpinned, and then expire as before."""
 import shutil
 
 from trap import OK, SCRATCH, Folder, MiB, fixture, kept, require, restart, run, saves, verdict, whole
@@ -24,7 +24,9 @@ work, archive = Folder(), Folder()
 for number in 1, 2, 3:
     earlier_saves(work, number)
     shutil.copytree(work.dir / f"f.sheaf/{number}", archive.dir / f"f.sheaf/{number}")
-says_so = "may have been copied" in archive.sheaf("ls").stdout and "pinned" not in work.sheaf("ls").stdout
+says_so = "may have been copied" in archive.sheaf("ls").stdout and "may have been copied" in work.sheaf("ls").stdout
+for number in 2, 3:
+    require(work.sheaf("unpin", "f", number).returncode == 0, "unpinning was refused")
 for folder in work, archive:
     saves(folder, load, "f", 4, 5, 6)
 found = kept(work, "f"), kept(archive, "f")

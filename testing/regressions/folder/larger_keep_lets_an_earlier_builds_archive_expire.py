@@ -44,5 +44,9 @@ archive = new_archive()
 for number in () if is_control else (1, 2):
     require(archive.sheaf("rm", "f", "--checkpoint", number).returncode == 0, "the removal was refused")
 lost["removing 1 and 2"] = lost_to_saves(archive)
+archive = new_archive()
+for number in () if is_control else (1, 2):
+    shutil.rmtree(archive.dir / f"f.sheaf/{number}")
+lost["deleting 1 and 2 by hand"] = lost_to_saves(archive)
 lost["an upgrade after 2"] = lost_to_saves(new_archive(4 if is_control else 2))
 verdict(not any(lost.values()), f"of the archived checkpoints 1 to 4, these are deleted after {lost}")

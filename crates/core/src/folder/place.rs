@@ -5,8 +5,9 @@
 //! above it changes neither. Device numbers differ between clients and mounts, so they are not used.
 //!
 //! A file system that renumbers its directories makes every checkpoint look copied, and so loses none.
-
-use std::num::NonZero;
+//!
+//! Whether a checkpoint is pinned follows from its own directory alone. So no pin lapses because `keep` has
+//! changed, or because another checkpoint has gone.
 
 use super::{Description, Stamp};
 use crate::expiry::Pin;
@@ -51,44 +52,19 @@ impl Place {
     }
 }
 
-/// What one checkpoint shows of whether it may expire.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Standing {
-    /// It may not.
-    Pinned(Pin),
-    /// It was committed where it lies.
-    Own,
-    /// Its description is of an older format, or cannot be read.
-    Unplaced,
-}
-
-impl Standing {
-    /// The standing of the checkpoint that has this `description`, and lies `here`.
-    pub fn of(description: &Description, here: Place) -> Self {
-        match (description.checkpoint.pin, description.place) {
-            (Some(pin), _) => Self::Pinned(pin),
-            (None, None) => Self::Unplaced,
-            (None, Some(was)) if was.may_be(here) => Self::Own,
-            (None, Some(_)) => Self::Pinned(Pin::Copied),
-        }
-    }
-
-    /// The pin of each of a file's checkpoints, given the `standings` of all, and how many it is to `keep`.
-    pub fn pins(standings: &[Self], keep: NonZero<u32>) -> Vec<Option<Pin>> {
-        let counted = standings.iter().filter(|it| !matches!(it, Self::Pinned(_))).count();
-        let has_too_many = counted > keep.get() as usize;
-        let pin = |standing: &Self| match *standing {
-            Self::Pinned(pin) => Some(pin),
-            Self::Own => None,
-            Self::Unplaced => has_too_many.then_some(Pin::MayBeCopied),
+impl Description {
+    /// The pin that this checkpoint counts as having, if it lies `here`.
+    pub fn pin_at(&self, here: Place) -> Option<Pin> {
+        let by_place = match self.place {
+            None => Some(Pin::MayBeCopied),
+            Some(was) => (!was.may_be(here)).then_some(Pin::Copied),
         };
-        standings.iter().map(pin).collect()
+        self.checkpoint.pin.or(by_place)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Standing::*;
     use super::*;
 
     #[test]
@@ -96,12 +72,5 @@ mod tests {
         let dir = |inode, born| DirIdentity { inode, born };
         assert!(dir(7, 100).may_be(dir(7, 0)) && dir(7, 0).may_be(dir(7, 100)));
         assert!(!dir(7, 100).may_be(dir(7, 101)) && !dir(7, 0).may_be(dir(8, 0)));
-    }
-
-    #[test]
-    fn checkpoints_of_an_older_format_are_pinned_only_in_a_file_that_has_too_many() {
-        let pins = |standings: &[Standing]| Standing::pins(standings, NonZero::new(2).unwrap());
-        assert_eq!(pins(&[Pinned(Pin::Copied), Unplaced, Own]), [Some(Pin::Copied), None, None]);
-        assert_eq!(pins(&[Unplaced, Own, Own]), [Some(Pin::MayBeCopied), None, None]);
     }
 }

@@ -19,7 +19,7 @@ use super::read_back::as_spoilt_write;
 use super::revising::revised_by_another;
 use super::{InFolder, OpenSave};
 use crate::attempt::Attempt;
-use crate::backend::{Backend, SaveIntent};
+use crate::backend::SaveIntent;
 
 pub(super) fn objects_of(manifest: &Manifest) -> BTreeSet<ObjectId> {
     manifest.parts().iter().map(|part| part.object).collect()
@@ -141,7 +141,7 @@ impl InFolder {
         let is_first = base.checkpoint.attempt.run != attempt.id.run;
         if is_first && self.folder.is_cramped_by_leftovers(intent.file, bytes).await {
             // If this fails, a write that finds no room leads to another try.
-            self.make_room(attempt.context, attempt.id, &BTreeSet::new(), true).await.ok();
+            _ = self.free_leftovers(attempt.context, attempt.id, true).await;
         }
     }
 
