@@ -35,7 +35,13 @@ fn spoil(rig: &Rig, saved_by: AttemptId) {
     };
     let objects = BTreeSet::from_iter(files_under(rig.dir()).into_iter().filter(is_its_own));
     assert!(!objects.is_empty());
-    objects.iter().for_each(|object| rot_file(object));
+    for object in objects {
+        // Rot changes no time. A flat image with another time would count as edited.
+        let file = std::fs::File::open(&object).unwrap();
+        let modified = file.metadata().unwrap().modified().unwrap();
+        rot_file(&object);
+        file.set_modified(modified).unwrap();
+    }
 }
 
 /// One rank's part in resuming. What it gets must be `image`.
