@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use sheaf_catalog::{CopyCheckpoints, CopyUpdate};
+use sheaf_core::aside_mark::AsideMark;
 use sheaf_core::catalog_log::{Changes, Policy};
 use sheaf_core::message::server::{Health, ServerError};
 use sheaf_core::quorum::Copies;
@@ -16,7 +17,6 @@ use sheaf_core::timeouts;
 use sheaf_net::DiskAccess;
 use sheaf_store::Servers;
 
-use crate::aside::attempts_with_objects;
 use crate::server::Server;
 
 /// Why a server sets aside what it has.
@@ -53,6 +53,9 @@ impl Server {
         update: &CopyUpdate,
     ) -> Result<Option<Reason>, ServerError> {
         let theirs = &update.changes;
+        if self.has_begun_empty_under(theirs) {
+            return Ok(None);
+        }
         // Whatever its own copy names: its objects may belong to a save that only another copy has.
         if theirs.aside_mark.nonce != self.copy.files.lock().await.aside_mark.nonce {
             return Ok(Some(Reason::Recovered));
@@ -66,7 +69,7 @@ impl Server {
         let Some(ours) = self.read_checkpoints().await? else {
             return Ok(Some(Reason::CopyDamaged));
         };
-        if ours.all_outlast(theirs) && !(is_starting && self.has_missed_checkpoint(update).await?) {
+        if ours.all_outlast(theirs) && !(is_starting && self.has_missed_checkpoint(update)) {
             return Ok(None);
         }
         if is_overruled {
@@ -78,22 +81,25 @@ impl Server {
         Ok((!self.was_only_away(theirs).await).then_some(Reason::MayBeBackup))
     }
 
-    /// Whether it may have objects of a checkpoint that was committed after its copy ends, and has
+    /// Whether this is the first copy of a server that has started with nothing, and no recovery has come since.
+    fn has_begun_empty_under(&self, theirs: &Changes) -> bool {
+        let is_same_mark = |first: &AsideMark| first.nonce == theirs.aside_mark.nonce;
+        self.copy.following_since.get().is_none()
+            && self.copy.position().index == 0
+            && self.copy.found_attempts.lock().is_empty()
+            && self.copy.first_mark.get().is_some_and(is_same_mark)
+    }
+
+    /// Whether it may have started with objects of a checkpoint that was committed after its copy ends, and has
     /// been dropped or repaired since. A backup that is made just after a save has that commit on only
     /// a quorum of its servers.
-    async fn has_missed_checkpoint(
-        self: &Arc<Self>,
-        update: &CopyUpdate,
-    ) -> Result<bool, ServerError> {
+    fn has_missed_checkpoint(&self, update: &CopyUpdate) -> bool {
         let standing = BTreeSet::from_iter(CopyCheckpoints::of(&update.changes).last_commits());
         if update.committed.as_ref().is_some_and(|committed| committed.is_subset(&standing)) {
-            return Ok(false);
+            return false;
         }
-        let list = |server: &Self| {
-            attempts_with_objects(&*server.disk).map_err(|error| server.handle_other_error(&error))
-        };
         // Not only those that committed: a close commits what the attempts of its writes have stored.
-        Ok(!self.on_disk(list).await?.is_subset(&standing))
+        !self.copy.found_attempts.lock().is_subset(&standing)
     }
 
     /// The checkpoints in the copy, unless the disk has less than this server has confirmed.

@@ -13,7 +13,7 @@ use sheaf_core::{ByteRange, ObjectId};
 use sheaf_net::{Budget, Buffer, DiskAccess, Permit};
 
 use crate::aside;
-use crate::disk::{damage, server_error};
+use crate::disk::{damage, if_present, server_error};
 use crate::disk_queue::User;
 use crate::format::{Checksums, Kind, Trailer};
 use crate::model::Charge;
@@ -110,9 +110,15 @@ impl Server {
     ) -> Result<(Found, Permit), ServerError> {
         let permit = self.pay_for(wanted, &self.outgoing).await;
         self.on_disk_to(DiskAccess::Read, move |server| {
-            let names = server.leftovers_of(id);
-            let stripe = names.iter().find_map(|name| server.salvage(name, wanted));
-            Ok((stripe.ok_or(ServerError::Missing)?, permit))
+            let mut failure = ServerError::Missing;
+            for name in server.leftovers_of(id) {
+                match server.salvage(&name, wanted) {
+                    Ok(Some(stripe)) => return Ok((stripe, permit)),
+                    Ok(None) => {}
+                    Err(why) => failure = why,
+                }
+            }
+            Err(failure)
         })
         .await
     }
@@ -125,25 +131,27 @@ impl Server {
     ) -> Result<(Found, Permit), ServerError> {
         let permit = self.pay_for(wanted, &self.outgoing).await;
         self.on_disk_to(DiskAccess::Read, move |server| {
-            Ok((server.read_aside(id, wanted).ok_or(ServerError::Missing)?, permit))
+            let found = server.unless_lost(server.read_aside(id, wanted))?.flatten();
+            Ok((found.ok_or(ServerError::Missing)?, permit))
         })
         .await
     }
 
     /// Nothing repairs such an object, so a damaged one is as good as missing.
-    fn read_aside(&self, id: ObjectId, wanted: Wanted) -> Option<Found> {
+    fn read_aside(&self, id: ObjectId, wanted: Wanted) -> io::Result<Option<Found>> {
         let _no_purge = self.copy.aside_files.read();
-        // A purge may just have given it its own name back.
-        let names = [aside::name_of(id), Kind::Sealed.name(id)];
-        let name = names.iter().find(|name| self.disk.stat(name).is_ok())?;
-        let (trailer, _) = self.read_trailer(id, name).ok()?;
-        let checksums = trailer.stripes.get(&wanted.slot)?;
-        if wanted.checksum.is_some_and(|known| known != checksums.whole()) {
-            return None;
+        let mut name = aside::name_of(id);
+        if if_present(self.disk.stat(&name))?.is_none() {
+            // A purge may just have given it its own name back.
+            name = Kind::Sealed.name(id);
         }
-        let range = wanted.range.filter(|range| range.end <= checksums.length())?;
-        let bytes = self.read_blocks(name, wanted.slot, checksums, range).ok()?;
-        Some(Found::in_stripe(bytes, checksums))
+        let (trailer, _) = self.read_trailer(id, &name)?;
+        let Some(checksums) = trailer.stripes.get(&wanted.slot) else { return Ok(None) };
+        let is_other = wanted.checksum.is_some_and(|known| known != checksums.whole());
+        let range = wanted.range.filter(|range| !is_other && range.end <= checksums.length());
+        let Some(range) = range else { return Ok(None) };
+        let bytes = self.read_blocks(&name, wanted.slot, checksums, range)?;
+        Ok(Some(Found::in_stripe(bytes, checksums)))
     }
 
     fn read_stripe(&self, object: &Object, wanted: Wanted) -> Result<Found, ServerError> {
@@ -152,9 +160,8 @@ impl Server {
             Ok(checksums) => (Kind::Open, checksums),
             Err(_) => match self.trailer(object) {
                 Ok(trailer) => (Kind::Sealed, of_slot(&trailer)),
-                Err(ServerError::Damaged) => {
-                    let name = Kind::Sealed.name(object.id);
-                    return self.salvage(&name, wanted).ok_or(ServerError::Damaged);
+                Err(why @ (ServerError::Damaged | ServerError::Unreadable(_))) => {
+                    return self.salvage(&Kind::Sealed.name(object.id), wanted)?.ok_or(why);
                 }
                 Err(error) => return Err(error),
             },
@@ -197,10 +204,19 @@ impl Server {
     }
 
     /// Without a trailer, a whole stripe can still be checked against what its reader knows.
-    fn salvage(&self, name: &str, wanted: Wanted) -> Option<Found> {
-        let range = wanted.range.filter(|range| range.start == 0)?;
-        let (known, offset) = (wanted.checksum?, self.geometry.offset(wanted.slot));
-        let stripe = self.disk.read(name, offset, range.end).ok()?;
-        (checksum(&stripe) == known).then_some(Found { bytes: stripe, checksum: Some(known) })
+    fn salvage(&self, name: &str, wanted: Wanted) -> Result<Option<Found>, ServerError> {
+        let range = wanted.range.filter(|range| range.start == 0);
+        let Some((range, known)) = range.zip(wanted.checksum) else { return Ok(None) };
+        let read = self.disk.read(name, self.geometry.offset(wanted.slot), range.end);
+        let stripe = self.unless_lost(read)?.filter(|stripe| checksum(stripe) == known);
+        Ok(stripe.map(|bytes| Found { bytes, checksum: Some(known) }))
+    }
+
+    /// Gives nothing if a `read` has proved its bytes lost. Any other error proves nothing, and stays one.
+    fn unless_lost<T>(&self, read: io::Result<T>) -> Result<Option<T>, ServerError> {
+        match read.map_err(|error| self.explain(&error)) {
+            Err(ServerError::Missing | ServerError::Damaged) => Ok(None),
+            outcome => outcome.map(Some),
+        }
     }
 }

@@ -79,8 +79,10 @@ impl ScrapedRole {
             Role::Server => {
                 let health = self.ask(Probe).await?;
                 server(page, &health);
-                if let Some(degraded) = health.degraded_bytes {
-                    page.gauge("degraded_bytes", "Stored bytes that lack redundancy", degraded);
+                if let Some(degraded) = health.degraded {
+                    if let Some(bytes) = degraded.bytes() {
+                        page.gauge("degraded_bytes", "Stored bytes that lack redundancy", bytes);
+                    }
                     self.describe_checkpoints(page).await;
                 }
             }

@@ -64,6 +64,12 @@ impl TopView {
             Some(bytes) => {
                 writeln!(out, "Repair       {} degraded, rebuilding {rebuild}", Size(bytes))
             }
+            None if self.has_exposed_writes => {
+                writeln!(
+                    out,
+                    "Repair       unknown: a file is open for writing, and a server was lost"
+                )
+            }
             None => writeln!(out, "Repair       unknown: maintenance has not counted"),
         }
     }

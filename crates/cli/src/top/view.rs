@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::Serialize;
+use sheaf_core::message::server::Degraded;
 use sheaf_core::message::server::Health;
 use sheaf_core::message::watch::{Activity, AttemptActivity, TaskKind};
 use sheaf_core::records::{KeptCheckpoint, OpenAttempt, Purpose};
@@ -18,6 +19,8 @@ pub struct TopView {
     pub aggregators: Vec<AggregatorRow>,
     /// As maintenance last counted them, if the maintenance server answers.
     pub degraded_bytes: Option<u64>,
+    #[serde(skip)]
+    pub has_exposed_writes: bool,
     pub recent: Vec<CheckpointRow>,
     /// Why `calls` and `recent` say nothing.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -108,7 +111,8 @@ impl TopView {
         let server_write = servers.iter().map(|server| server.write_rate).sum();
         let server_read = servers.iter().map(|server| server.read_rate).sum();
         let aggregators = cluster.aggregators.iter().zip(&now.aggregators);
-        let counted = now.servers.iter().flatten().filter_map(|(health, _)| health.degraded_bytes);
+        let counted = now.servers.iter().flatten().filter_map(|(health, _)| health.degraded);
+        let degraded = counted.max();
         let open = now.catalog.iter().flat_map(|records| &records.open);
         Self {
             calls: open.map(|open| CallRow::of(open, cluster, before, now)).collect(),
@@ -117,7 +121,8 @@ impl TopView {
             aggregators: aggregators
                 .map(|(one, said)| AggregatorRow { id: one.id, up: said.is_some() })
                 .collect(),
-            degraded_bytes: counted.max(),
+            degraded_bytes: degraded.and_then(Degraded::bytes),
+            has_exposed_writes: degraded == Some(Degraded::OpenFile),
             recent: now
                 .catalog
                 .iter()

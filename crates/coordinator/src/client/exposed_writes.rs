@@ -22,22 +22,29 @@ impl StoreClient {
         &self,
         healths: &BTreeMap<ServerId, Health>,
     ) -> Result<(), SheafError> {
-        let snapshot = self.context.snapshot().await?;
-        let Some(policy) = &snapshot.head.policy else { return Ok(()) };
-        let writers = writers_in(&snapshot);
-        let works = |server| healths.get(&server).is_some_and(|it| it.disk_failure.is_none());
-        let what = match policy.roster.servers().find(|server| !works(*server)) {
-            Some(server) if !writers.is_empty() => format!("while server {server} is out"),
-            _ if writers.iter().any(|open| open.losses_before < policy.losses) => {
-                "from before a server was lost".to_owned()
-            }
-            _ => return Ok(()),
-        };
-        Err(Status::Unavailable.because(format!(
-            "a job has a file open for writing {what}. What it has not synced cannot be counted or \
-             repaired, so let it close the file before another server goes"
-        )))
+        require_no_exposed_writes(&self.context.snapshot().await?, healths)
     }
+}
+
+/// As [`StoreClient::require_no_exposed_writes`], by a `snapshot` of the catalog.
+pub fn require_no_exposed_writes(
+    snapshot: &Snapshot,
+    healths: &BTreeMap<ServerId, Health>,
+) -> Result<(), SheafError> {
+    let Some(policy) = &snapshot.head.policy else { return Ok(()) };
+    let writers = writers_in(snapshot);
+    let works = |server| healths.get(&server).is_some_and(|it| it.disk_failure.is_none());
+    let what = match policy.roster.servers().find(|server| !works(*server)) {
+        Some(server) if !writers.is_empty() => format!("while server {server} is out"),
+        _ if writers.iter().any(|open| open.losses_before < policy.losses) => {
+            "from before a server was lost".to_owned()
+        }
+        _ => return Ok(()),
+    };
+    Err(Status::Unavailable.because(format!(
+        "a job has a file open for writing {what}. What it has not synced cannot be counted or \
+             repaired, so let it close the file before another server goes"
+    )))
 }
 
 /// The attempts that stand for opens which may write.

@@ -31,6 +31,7 @@ pub use draft::{Departure, Draft};
 pub use draft_access::{DraftAccess, DraftChange, DraftTicket};
 pub use draft_segment::DraftSegment;
 pub use enrolment::Enrolment;
+pub(crate) use exposed_writes::require_no_exposed_writes;
 pub use folder_hold::FolderHold;
 pub use history::Recorder;
 pub use open_checkpoint::{HoldTicket, OpenCheckpoint};

@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use sheaf_core::message::server::Degraded;
 use sheaf_core::reclaim::Scope;
 use sheaf_core::roster::Roster;
 use sheaf_core::{ServerId, SheafError, timeouts};
@@ -47,7 +48,7 @@ struct StepAside {
 /// The background work that one server does for the whole cluster.
 pub struct Maintenance {
     client: StoreClient,
-    report_degraded: Arc<dyn Fn(Option<u64>) + Send + Sync>,
+    report_degraded: Arc<dyn Fn(Option<Degraded>) + Send + Sync>,
 }
 
 impl Maintenance {
@@ -58,7 +59,10 @@ impl Maintenance {
 
     /// Gives `report` the degraded bytes that each round finds, and `None` when this server stops
     /// being the maintenance server.
-    pub fn reporting_degraded(self, report: impl Fn(Option<u64>) + Send + Sync + 'static) -> Self {
+    pub fn reporting_degraded(
+        self,
+        report: impl Fn(Option<Degraded>) + Send + Sync + 'static,
+    ) -> Self {
         Self { report_degraded: Arc::new(report), ..self }
     }
 
@@ -151,7 +155,7 @@ impl Maintenance {
             let round = self.begin_round(&timer).await;
             let result = async {
                 let checked = repairer.check_files(round).await?;
-                (self.report_degraded)(Some(repairer.degraded_bytes()));
+                (self.report_degraded)(Some(repairer.degraded()));
                 // Aggregators would put rebuilt stripes on servers that this one cannot ask.
                 if may_leave && self.context().servers.any_misidentified() {
                     return Ok(false);

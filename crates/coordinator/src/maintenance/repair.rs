@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use sheaf_core::image::Root;
+use sheaf_core::message::server::Degraded;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::roster::Roster;
@@ -23,7 +24,7 @@ use super::degraded_files::DegradedFiles;
 use super::manifest_batch::ManifestBatch;
 use super::round_timer::Round;
 use crate::attempt::Attempt;
-use crate::client::DegradedFile;
+use crate::client::{DegradedFile, require_no_exposed_writes};
 use crate::{Context, StoreClient};
 
 /// Repair counts as stuck after this many ticks. A server that restarts is back sooner.
@@ -40,6 +41,8 @@ pub struct Repairer<'a> {
     degraded: DegradedFiles,
     /// The other files that lack redundancy by the cluster file. Repair waits until the catalog has its list.
     crowded: BTreeMap<FileName, DegradedFile>,
+    /// Whether a file has been open for writing while a server was lost.
+    has_exposed_writes: bool,
     /// Since when repairs have mended nothing while some server was out of reach.
     stuck_since: Option<Duration>,
     /// When the other servers were last asked for the lists in their cluster files.
@@ -58,6 +61,7 @@ impl<'a> Repairer<'a> {
             snapshot,
             degraded,
             crowded: BTreeMap::new(),
+            has_exposed_writes: false,
             stuck_since: None,
             compared_at,
             times_outvoted: 0,
@@ -68,8 +72,12 @@ impl<'a> Repairer<'a> {
         self.snapshot.files.len()
     }
 
-    pub fn degraded_bytes(&self) -> u64 {
-        self.degraded.files.values().chain(self.crowded.values()).map(|file| file.bytes).sum()
+    pub fn degraded(&self) -> Degraded {
+        let files = self.degraded.files.values().chain(self.crowded.values());
+        match files.map(|file| file.bytes).sum() {
+            0 if self.has_exposed_writes => Degraded::OpenFile,
+            bytes => Degraded::Bytes(bytes),
+        }
     }
 
     /// Whether the last round showed this server's cluster file to be out of date.
@@ -119,13 +127,15 @@ impl<'a> Repairer<'a> {
         if round.checks_everything {
             degraded.check_all_again();
         }
-        let up = servers.health().await.into_iter().filter(|(id, _)| !servers.is_down(*id));
+        let healths = servers.health().await;
+        let up = healths.iter().filter(|(id, _)| !servers.is_down(**id));
         // A server whose disk has failed holds nothing. It is not down, so it is not waited for.
         let up = up.filter(|(_, health)| health.disk_failure.is_none());
-        let states = up.map(|(id, health)| (id, (health.boot, health.damage_found))).collect();
+        let states = up.map(|(id, health)| (*id, (health.boot, health.damage_found))).collect();
         let roster_in = |snapshot: &Snapshot| snapshot.head.policy.clone().map(|it| it.roster);
         let roster = roster_in(snapshot);
         let update = ledger.update(snapshot).await?;
+        self.has_exposed_writes = require_no_exposed_writes(snapshot, &healths).is_err();
         // Servers that are put in one failure domain may hold stripes of one group.
         if roster_in(snapshot) != roster {
             degraded.check_all_again();

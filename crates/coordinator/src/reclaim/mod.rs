@@ -2,14 +2,15 @@
 
 mod round;
 mod servers;
+mod set_aside;
 mod silent;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sheaf_core::reclaim::Scope;
-use sheaf_core::records::{File, Purpose};
-use sheaf_core::{AttemptId, Epoch, FileName, SheafError};
+use sheaf_core::records::File;
+use sheaf_core::{AttemptId, Epoch, SheafError};
 
 pub(crate) use self::round::ReclaimState;
 use self::servers::OnServers;
@@ -67,34 +68,6 @@ impl Context {
         self.backend.make_room(self, attempt, revoked, is_first_try).await
     }
 
-    /// Removes the files of damaged checkpoints that jobs have set aside.
-    async fn remove_set_aside(&self) -> Result<(), SheafError> {
-        let files = self.snapshot().await?.files;
-        for name in files.iter().filter(|(_, file)| file.may_yield_room()).map(|(name, _)| name) {
-            tracing::warn!("removing {name} for lack of room");
-            let remove = |file: &mut File| {
-                // Somebody may have pinned it, or saved to it, since.
-                if file.may_yield_room() {
-                    *file = File::default();
-                }
-                Ok(())
-            };
-            self.ledger.edit_file(name, remove).await??;
-            self.end_repairs_of(name).await?;
-        }
-        Ok(())
-    }
-
-    /// A repair would hold all the room of a `removed` file until it had mended that. One that was needed begins again.
-    async fn end_repairs_of(&self, removed: &FileName) -> Result<(), SheafError> {
-        for open in self.ledger.open_attempts().await? {
-            if open.purpose == Purpose::Repair && open.file == *removed {
-                self.ledger.end_lapsed(open.id).await?;
-            }
-        }
-        Ok(())
-    }
-
     /// As [`Self::make_room`], on servers.
     pub(crate) async fn reclaim_for(
         &self,
@@ -103,7 +76,7 @@ impl Context {
         is_first_try: bool,
     ) -> Result<Freed, SheafError> {
         // The first try may make enough room without it.
-        if !is_first_try && let Err(why) = self.remove_set_aside().await {
+        if !is_first_try && let Err(why) = Box::pin(self.free_set_aside(attempt)).await {
             tracing::info!("what was set aside cannot be freed: {why}");
         }
         let mut state = ReclaimState::default();

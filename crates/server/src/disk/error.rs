@@ -10,10 +10,23 @@ pub fn damage(what: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, what)
 }
 
+/// The medium has refused a read. Another read of the same bytes may succeed.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+struct RefusedRead(io::Error);
+
+/// The error for bytes that the medium does not give, for this `reason`.
+pub fn refused_read(reason: io::Error) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, RefusedRead(reason))
+}
+
 /// What a client is told of the disk's error.
 pub fn server_error(error: &io::Error) -> ServerError {
     match error.kind() {
         _ if is_full(error) => ServerError::NoSpace,
+        _ if error.get_ref().is_some_and(|inner| inner.is::<RefusedRead>()) => {
+            ServerError::Unreadable(error.to_string())
+        }
         io::ErrorKind::NotFound => ServerError::Missing,
         io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => ServerError::Damaged,
         _ => ServerError::Failed(format!("the disk failed: {error}")),

@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use sheaf_core::ByteRange;
 use sheaf_core::codec::scramble;
 
-use super::{Disk, Sharing, Space, Stat, damage};
+use super::{Disk, Sharing, Space, Stat, refused_read};
 use crate::format::Kind;
 
 /// The hardware, as a test sees it. A server gets its [`Disk`] from [`Self::mount`].
@@ -446,11 +446,10 @@ impl Disk for Mount {
         let mut device = self.device()?;
         let bytes = device.folder.file(name)?.read(ByteRange::at(offset, length))?;
         let is_sealed = || matches!(Kind::parse(name), Some((_, Kind::Sealed)));
+        let refuse = || Err(refused_read(io::Error::other("input/output error")));
         match device.failure {
-            Some(DiskFailure::Dead | DiskFailure::Unreadable) => Err(damage("input/output error")),
-            Some(DiskFailure::UnreadableObjects) if is_sealed() => {
-                Err(damage("input/output error"))
-            }
+            Some(DiskFailure::Dead | DiskFailure::Unreadable) => refuse(),
+            Some(DiskFailure::UnreadableObjects) if is_sealed() => refuse(),
             Some(DiskFailure::WrongBytes) => Ok(bytes.iter().map(|byte| !byte).collect()),
             _ => Ok(bytes),
         }

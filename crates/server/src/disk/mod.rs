@@ -10,7 +10,7 @@ use std::io;
 
 use bytes::Bytes;
 
-pub(crate) use error::{damage, if_present, is_exhaustion, server_error};
+pub(crate) use error::{damage, if_present, is_exhaustion, refused_read, server_error};
 pub use memory::{DiskFailure, DiskSnapshot, MemoryDisk};
 pub use os::OsDisk;
 pub use sharing::Sharing;

@@ -34,7 +34,7 @@ use nix::sys::statvfs::fstatvfs;
 use sheaf_core::codec::scramble;
 use sheaf_net::Buffer;
 
-use super::{Disk, Sharing, Space, Stat, if_present, sync_all};
+use super::{Disk, Sharing, Space, Stat, if_present, refused_read, sync_all};
 use crate::STAMP;
 use crate::disk_probe::PROBE;
 use crate::format::Kind;
@@ -201,7 +201,7 @@ impl Disk for OsDisk {
             Ok(()) => Ok(buffer.freeze().slice(..length as usize)),
             Err(error) => Err(match error.raw_os_error() {
                 Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN | libc::ENODATA) => {
-                    io::Error::new(ErrorKind::InvalidData, error)
+                    refused_read(error)
                 }
                 _ => error,
             }),

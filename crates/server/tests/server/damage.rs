@@ -156,3 +156,29 @@ async fn the_patrol_finds_rot_soon_after_a_start_and_then_in_every_period() {
     rig.site.host.sleep(seconds(610.0)).await;
     assert_eq!(rig.ask(Confirm(vec![part])).await.refused.0, [(object(1), ServerError::Damaged)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_the_disk_refuses_is_no_damage_but_has_its_object_rebuilt() {
+    for has_trailer_in_memory in [true, false] {
+        let mut rig = Rig::new().await;
+        let part = rig.store(0, &[STRIPE; 2]).await;
+        if !has_trailer_in_memory {
+            rig = rig.restart().await;
+        }
+        rig.site.disk.fail(Some(sheaf_server::DiskFailure::UnreadableObjects));
+        for _ in 0..2 {
+            assert!(matches!(rig.get(0, 1, STRIPE).await, Err(ServerError::Unreadable(_))));
+        }
+        rig.site.disk.fail(None);
+        assert_eq!(rig.get(0, 1, STRIPE).await, Ok(()));
+        assert_eq!(rig.ask(Confirm(vec![part])).await.refused.0.len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_object_is_not_missing_because_its_folder_is_away() {
+    let rig = Rig::new().await;
+    rig.store(0, &[STRIPE]).await;
+    rig.site.disk.stop_after(0);
+    assert!(matches!(rig.get(0, 0, STRIPE).await, Err(ServerError::Failed(_))));
+}
