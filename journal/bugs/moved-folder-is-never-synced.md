@@ -12,3 +12,5 @@
 **Test.** `servers/save_after_a_move_inherits_files_that_nobody_has_synced`, and `a_folder_that_was_copied_without_a_sync_outlives_a_loss_of_power` in `crates/server`.
 
 **Cost.** A start takes up to 256 more syncs, 32 at a time, or one `syncfs`. That was 10 ms for a small folder.
+
+**The simulator** missed it, since its old disks were copies of what had been synced. The scenario `moved-folders` catches the bug in 17 of 20 seeds when it is put back as `TrustsFoundFiles`.

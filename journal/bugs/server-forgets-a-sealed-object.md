@@ -16,3 +16,5 @@ and spares those of drafts. It forgets an object only when it has removed that o
 **Test.** `servers/server_that_restarts_twice_forgets_what_it_has_confirmed`, and `a_sealed_object_outlives_a_leftover_of_its_name` in `crates/server`.
 
 **Cost.** None.
+
+**The simulator** missed it, since its kills never fell between an object's first write and the answer. The scenario `crash-loops` does that, and catches the bug when it is put back as `ForgetsBesideLeftover`.

@@ -143,6 +143,10 @@ pub enum InjectedBug {
     EveryCloseCounts,
     /// A save on servers does not read what it inherits.
     InheritsUnread,
+    /// A server takes a resumed object for unsealed, because an earlier boot has left a file of that name.
+    ForgetsBesideLeftover,
+    /// A server does not sync the files that it finds at its start.
+    TrustsFoundFiles,
     /// A directory's own sync is trusted on Lustre.
     TrustsDirSync,
     /// Only the first of a directory's metadata servers is made to commit.
@@ -213,7 +217,7 @@ impl InjectedBug {
     pub const IN_DRAFTS: [Self; 2] = [Self::ReusedJobName, Self::EveryCloseCounts];
 
     /// Every bug that a cluster of servers shows.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 12] = [
         Self::NoFence,
         Self::NoDataSync,
         Self::NoFolderSync,
@@ -224,6 +228,8 @@ impl InjectedBug {
         Self::NoReplication,
         Self::EarlySlotReuse,
         Self::InheritsUnread,
+        Self::ForgetsBesideLeftover,
+        Self::TrustsFoundFiles,
     ];
 
     /// Every bug, whichever backend shows it.

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use sheaf_core::durable::FIRST_RANK_EPOCH;
 use sheaf_core::message::server::ServerError;
 use sheaf_core::{AttemptId, Boot, Epoch, ObjectId, timeouts};
+use sheaf_net::InjectedBug;
 
 use crate::disk::Disk;
 use crate::format::{Receipt, Trailer};
@@ -277,6 +278,11 @@ impl Server {
         let resumed = std::mem::take(&mut progress.state.lock().resumed);
         for id in resumed {
             self.leave_over(id).await;
+            if self.host.has_bug(InjectedBug::ForgetsBesideLeftover)
+                && !self.leftovers_of(id).is_empty()
+            {
+                self.forget(id);
+            }
         }
         if self.on_disk(move |server| progress.remove_file(&*server.disk)).await {
             self.attempts.update(|attempts| attempts.remove(&attempt));

@@ -166,6 +166,10 @@ pub enum Scenario {
     TimedRoll,
     /// As `RollingRestart`, where each server is restarted once under each job.
     OneRoll,
+    /// Some servers crash again and again within one save, first in the middle of an object's first write.
+    CrashLoops,
+    /// Servers start on copies of their folders that nobody has synced, and the power fails soon after.
+    MovedFolders,
     /// A node is cut off from the aggregators, which must go on with the other nodes.
     SilentNode,
     /// A job's nodes are out in turn, or their connections are reset or stuck, or one of them dies.
@@ -393,9 +397,10 @@ pub fn simulate(
             cluster = scripted::uneven::cluster(scenario)
         }
         Scenario::LongQueues => cluster = scripted::lost_server::wide_cluster(),
-        Scenario::RollingRestart | Scenario::TimedRoll | Scenario::OneRoll => {
-            cluster = scripted::rolling_restart::cluster(&rng)
-        }
+        Scenario::RollingRestart
+        | Scenario::TimedRoll
+        | Scenario::OneRoll
+        | Scenario::CrashLoops => cluster = scripted::rolling_restart::cluster(&rng),
         Scenario::OldDisk => cluster = scripted::recovery::small_cluster(&rng, &cluster),
         Scenario::Racks | Scenario::OldRacks => world::fill_racks(&mut cluster, &rng),
         Scenario::LostChanges => cluster = scripted::lost_changes::cluster(&rng, &cluster),

@@ -127,6 +127,8 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::Recovery | Scenario::Partition | Scenario::OldDisk | Scenario::OldRacks => {
             return recovery::play(world, host, scenario).await;
         }
+        Scenario::CrashLoops => return crate::scripted::crash_loops::play(world, host).await,
+        Scenario::MovedFolders => return crate::scripted::moved_folders::play(world, host).await,
         Scenario::InheritedRot => return inherited_rot::play(world).await,
         Scenario::UnreadRot => return inherited_rot::rot_before_read_back(world).await,
         Scenario::LostServer => return lost_server::play(world, host).await,

@@ -128,6 +128,16 @@ fn restarting_each_server_in_turn_fails_no_call() {
 }
 
 #[test]
+fn servers_that_crash_in_a_loop_keep_what_they_have_confirmed() {
+    holds(Scenario::CrashLoops, 200, "parts watched, fault PowerLoss, rebuilt, status Ok");
+}
+
+#[test]
+fn folders_that_were_moved_without_a_sync_outlive_a_loss_of_power() {
+    holds(Scenario::MovedFolders, 200, "inherited from moved folders, status Ok");
+}
+
+#[test]
 fn every_call_succeeds_even_if_the_roll_never_ends() {
     holds(Scenario::RollingRestart, 100, "rebuilt, endless rolls, single rolls");
 }
@@ -373,6 +383,8 @@ fn every_injected_bug_is_caught_by_the_promise_that_it_breaks() {
             InjectedBug::NoReplication => Recovery,
             InjectedBug::EarlySlotReuse => PausedRank,
             InjectedBug::InheritsUnread => Scenario::InheritedRot,
+            InjectedBug::ForgetsBesideLeftover => Scenario::CrashLoops,
+            InjectedBug::TrustsFoundFiles => Scenario::MovedFolders,
             // A save reads its parts back, which finds a failed disk too. A draft's revision does not.
             InjectedBug::TrustsStat => Scenario::Drafts,
             _ => Jobs,
@@ -386,6 +398,8 @@ fn every_injected_bug_is_caught_by_the_promise_that_it_breaks() {
             | InjectedBug::NoFolderSync
             | InjectedBug::TrustsStat
             | InjectedBug::InheritsUnread
+            | InjectedBug::ForgetsBesideLeftover
+            | InjectedBug::TrustsFoundFiles
             | InjectedBug::CommitBeforeSync
             | InjectedBug::NoRewrite => Promise::Durable,
             _ => unreachable!("only a folder shows {bug:?}"),

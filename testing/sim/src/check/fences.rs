@@ -24,6 +24,7 @@ use sheaf_server::format::Kind;
 use sheaf_server::{Disk, Space, Stat};
 
 use crate::Promise;
+use crate::world::Trigger;
 use crate::world::World;
 
 #[derive(Default)]
@@ -165,6 +166,15 @@ impl Disk for WatchedDisk {
         self.disk.write(name, offset, bytes)
     }
 
+    fn create(&self, name: &str) -> io::Result<()> {
+        if let Some(((_, Kind::Open), server)) =
+            Kind::parse(name).zip(self.world.executor.running())
+        {
+            self.world.triggers.fire(Trigger::NewObject, &server);
+        }
+        self.disk.create(name)
+    }
+
     fn read(&self, name: &str, offset: u64, length: u64) -> io::Result<Bytes> {
         self.world.charge_disk(length);
         let bytes = self.disk.read(name, offset, length)?;
@@ -176,7 +186,6 @@ impl Disk for WatchedDisk {
         alignment() -> u64;
         space() -> Option<Space>;
         list(visit: &mut dyn FnMut(&str)) -> io::Result<()>;
-        create(name: &str) -> io::Result<()>;
         append(name: &str, bytes: &[u8]) -> io::Result<()>;
         read_appended(name: &str, most: usize) -> io::Result<Vec<u8>>;
         shorten(name: &str, length: u64) -> io::Result<()>;

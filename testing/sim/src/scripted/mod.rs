@@ -3,6 +3,7 @@
 
 pub mod backups;
 pub mod bearable;
+pub mod crash_loops;
 pub mod crawling;
 pub mod cut_link;
 pub mod dead_aggregators;
@@ -14,6 +15,7 @@ pub mod long_calls;
 pub mod lost_changes;
 pub mod lost_rebuild;
 pub mod lost_server;
+pub mod moved_folders;
 pub mod no_catalog;
 pub mod no_quorum;
 pub mod outages;

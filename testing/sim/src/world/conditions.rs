@@ -94,6 +94,8 @@ pub enum Trigger {
     NameChange,
     /// The process is the catalog, and has been sent a change to a file, which it has yet to apply.
     FileSwap,
+    /// The process is a server, and has just taken the first write of an object, which it has yet to answer.
+    NewObject,
     /// The process is the first rank to see a save succeed.
     Success,
 }
