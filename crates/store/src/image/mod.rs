@@ -5,6 +5,7 @@
 
 mod cached;
 mod fills;
+mod gaps;
 mod in_place;
 mod indexes;
 mod runs;
@@ -143,6 +144,24 @@ impl Image {
     /// As [`Self::list`], for all the layers together. Ranges that touch or overlap are joined.
     pub async fn list_all(
         &self,
+        range: ByteRange,
+        limit: usize,
+    ) -> Result<(u64, Vec<ByteRange>), SheafError> {
+        self.list_down_to(self.depth(), range, limit).await
+    }
+
+    /// As [`Self::list_all`], without the fills.
+    pub async fn list_stored(
+        &self,
+        range: ByteRange,
+        limit: usize,
+    ) -> Result<(u64, Vec<ByteRange>), SheafError> {
+        self.list_down_to(self.manifest.layers.len(), range, limit).await
+    }
+
+    async fn list_down_to(
+        &self,
+        depth: usize,
         mut range: ByteRange,
         limit: usize,
     ) -> Result<(u64, Vec<ByteRange>), SheafError> {
@@ -150,7 +169,7 @@ impl Image {
         let firsts = self.manifest.layers.iter().filter_map(|layer| first_slice(layer, range));
         self.open_indexes(&Vec::from_iter(firsts.map(Slice::first_byte).take(AT_ONCE))).await?;
         let mut held = Vec::new();
-        for layer in 0..self.depth() {
+        for layer in 0..depth {
             let (until, extents) = self.list(layer, range, limit).await?;
             range.end = until;
             held.extend(extents.iter());
@@ -313,7 +332,7 @@ impl Image {
                         let Some(span) = part.span(wanted) else { continue };
                         let room = memory.reserve(self.room_for(&part, span));
                         let permit = meanwhile(room, &mut fetching, &mut apply).await?;
-                        fetching.push_back(self.fetch(part, span, permit));
+                        fetching.push_back(self.fetch(part, span, wanted, permit));
                     }
                 }
             }
@@ -340,9 +359,10 @@ impl Image {
         &self,
         part: EntryRange,
         span: ByteRange,
+        wanted: &Extents,
         permit: Permit,
     ) -> Result<(EntryRange, Chunks), SheafError> {
-        let chunks = self.reader.read_entry(&part.entry, span, None).await?;
+        let chunks = part.read(&*self.reader, span, wanted).await?;
         Ok((part, Chunks { chunks, start: span.start, _permit: permit }))
     }
 }
@@ -397,6 +417,21 @@ impl Slice<'_> {
 }
 
 impl EntryRange {
+    /// Reads the `span` of the entry's data that has the `wanted` bytes. Only those are sure to be right.
+    async fn read(
+        &self,
+        reader: &dyn SegmentReader,
+        span: ByteRange,
+        wanted: &Extents,
+    ) -> Result<Vec<Bytes>, SheafError> {
+        let needed = || {
+            let copies = self.copies(wanted, wanted);
+            let spans = copies.map(|(length, from, _)| ByteRange::at(from, length));
+            gaps::joined(spans, gaps::shortest_gap(reader))
+        };
+        gaps::read_with_gaps(reader, &self.entry, span, None, needed).await
+    }
+
     /// How many bytes to copy, from where in the entry's data, to where in the window. In order.
     fn copies<'a>(
         &'a self,
