@@ -203,8 +203,11 @@ static int open_by_route(struct file *file, MPI_Comm comm, const char *path, MPI
     int clobber = take_deferred_clobber(path);
     file->route = route_together(comm, path);
     if (file->route.kind == REFUSED) return fail_without_file(MPI_ERR_BAD_FILE);
-    if (file->route.kind == LEFT_TO_MPI)
-        return NATIVE_FILE(open, (comm, path, file->mode, info, &file->handle));
+    if (file->route.kind == LEFT_TO_MPI) {
+        /* The path may lead to one of Sheaf's files all the same, as a link does. */
+        int code = open_natively(comm, path, file->mode, info, &file->handle, true);
+        return code == REFUSED_BY_JUDGE ? fail_without_file(MPI_ERR_FILE_IN_USE) : code;
+    }
     has_matched = true;
     file->identity = file->route.kind == STORED ? tally_of(file->route.name) : path_identity(path);
     file->starts_afresh = file->mode & MPI_MODE_CREATE || clobber != NO_CLOBBER || next_creation != AS_THE_MODE_SAYS;

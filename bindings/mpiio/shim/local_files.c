@@ -203,6 +203,8 @@ static int flags_for(const char *path, int flags) {
         bool is_query = flags == O_RDONLY && mode == MODE_OF_FORMAT_QUERY && path &&               \
                         is_pnetcdf(__builtin_return_address(0));                                   \
         if (is_query && open_for_format(with_prefix(path), &descriptor)) return descriptor;        \
+        descriptor = open_before_creating(AT_FDCWD, path, flags, __builtin_return_address(0));    \
+        if (descriptor >= 0) return descriptor;                                                    \
         descriptor = NEXT(function)(path, flags | flags_for(path, flags), mode);                   \
         descriptor = follow_plain_open(descriptor, AT_FDCWD, path, flags, __builtin_return_address(0)); \
         return or_nothing(descriptor, path, flags);                                                \
@@ -242,19 +244,15 @@ int access(const char *path, int mode) {
     bool is_answered = is_answered_by_sheaf(path, __builtin_return_address(0), &result);
     was_asked_by_access = true;
     if (is_answered) return result;
-    result = NEXT(access)(path, mode);
-    return result < 0 && has_stand_in(&path, __builtin_return_address(0)) ? NEXT(access)(path, mode) : result;
+    return follow_access(NEXT(access)(path, mode), AT_FDCWD, path, mode, __builtin_return_address(0));
 }
 
 #define ASK(function, Status)                                                                      \
     int asked_##function(const char *path, Status *status) __asm__(#function);                     \
     int asked_##function(const char *path, Status *status) {                                       \
         int result;                                                                                \
-        if (!is_answered_by_sheaf(path, __builtin_return_address(0), &result)) {                   \
-            result = NEXT(function)(path, status);                                                 \
-            bool is_again = result < 0 && has_stand_in(&path, __builtin_return_address(0));        \
-            return is_again ? NEXT(function)(path, status) : result;                               \
-        }                                                                                          \
+        if (!is_answered_by_sheaf(path, __builtin_return_address(0), &result))                     \
+            return LOOK(function, AT_FDCWD, st_, (path, status));                                  \
         *status = (Status){.st_mode = S_IFREG};                                                    \
         return result;                                                                             \
     }
@@ -291,7 +289,9 @@ static bool is_spared(const char *path, enum clobber clobber, void *caller, int 
     int guarded_##function parameters {                                                           \
         int result;                                                                               \
         if (is_spared(path, clobber, __builtin_return_address(0), &result)) return result;        \
-        return NEXT(function) arguments;                                                          \
+        result = NEXT(function) arguments;                                                        \
+        if (result == 0 && (clobber) == REMOVE) note_removal(AT_FDCWD, path);                     \
+        return result;                                                                            \
     }
 
 GUARD(unlink, (const char *path), (path), REMOVE)

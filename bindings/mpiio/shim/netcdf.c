@@ -5,6 +5,7 @@
 #include "shim.h"
 
 #include <errno.h>
+#include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -27,8 +28,9 @@ enum abort judge_netcdf_abort(const struct file *file) {
 
 int remove(const char *path) {
     bool ends_abort = dropped && path && dropped == tally_of(path) && is_within(&netcdf_abort);
-    if (!ends_abort) return NEXT(remove)(path);
-    dropped = 0;
+    if (ends_abort) return dropped = 0;
+    if (NEXT(remove)(path) != 0) return -1;
+    note_removal(AT_FDCWD, path);
     return 0;
 }
 
@@ -50,35 +52,20 @@ static bool is_netcdf_creating(void) {
     return is_within(&netcdf_create);
 }
 
-/* A flat file or a signpost stays at its path while the file is hidden from the job that has deleted it. */
-static bool is_hidden_from_netcdf(const char *path) {
-    if (is_looking || rank_process != getpid() || !getenv("SHEAF_FILES")) return false;
-    is_looking = true;
-    bool is_hidden = is_netcdf_creating() && is_missing_from_store(path);
-    is_looking = false;
-    return is_hidden;
-}
-
 /* For NC_NOCLOBBER, netCDF tries whether the path can be opened. `found` is the result of that. */
-static FILE *as_in_store(FILE *found, const char *path, bool only_reads) {
-    if (!found) return exists_for(is_netcdf_creating, path) ? NEXT(fopen)("/dev/null", "r") : NULL;
-    if (!only_reads || !is_hidden_from_netcdf(path)) return found;
-    fclose(found);
-    errno = ENOENT;
-    return NULL;
+static FILE *as_in_store(FILE *found, const char *path, const char *mode, const void *caller) {
+    if (!found && errno == ENOENT && getenv("SHEAF_FILES") && is_netcdf_creating() && is_gone_for_creation(path, caller))
+        return NULL;
+    found = guard_stream(found, path, mode, caller);
+    return found || !exists_for(is_netcdf_creating, path) ? found : NEXT(fopen)("/dev/null", "r");
 }
 
 #define OPEN_STREAM(function)                                                                      \
     FILE *asked_##function(const char *path, const char *mode) __asm__(#function);                 \
     FILE *asked_##function(const char *path, const char *mode) {                                   \
-        const char *asked = path;                                                                  \
-        FILE *found = NEXT(function)(path, mode);                                                  \
-        bool only_reads = mode[0] == 'r' && !strchr(mode, '+');                                    \
-        bool is_missing = !found && only_reads && has_stand_in(&path, __builtin_return_address(0)); \
-        if (is_missing) found = NEXT(function)(path, mode);                                        \
-        if (found && !guard_stream(found, asked, mode, is_missing, __builtin_return_address(0)))   \
-            return NULL;                                                                           \
-        return as_in_store(found, asked, only_reads);                                              \
+        const void *caller = __builtin_return_address(0);                                          \
+        FILE *stored = open_stream_before_creating(path, mode, caller);                            \
+        return stored ?: as_in_store(NEXT(function)(path, mode), path, mode, caller);              \
     }
 
 OPEN_STREAM(fopen)
@@ -105,20 +92,19 @@ static bool is_python_appending(void) {
 
 /* netCDF4 for Python takes the mode "a" for "w", and so empties the file, unless os.path.exists finds it.
  * A Python that was built for glibc before 2.33 calls the functions that take a version. */
-#define LOOK(function, Status, parameters, arguments)                                              \
+#define STAT(function, Status, parameters, arguments)                                              \
     int function parameters;                                                                       \
     int asked_##function parameters __asm__(#function);                                            \
     int asked_##function parameters {                                                              \
-        if (NEXT(function) arguments == 0) return 0;                                               \
-        if (has_stand_in(&path, __builtin_return_address(0))) return NEXT(function) arguments;     \
+        if (LOOK(function, AT_FDCWD, st_, arguments) == 0) return 0;                               \
         if (!exists_for(is_python_appending, path)) return -1;                                     \
         *status = (Status){.st_mode = S_IFREG};                                                    \
         return 0;                                                                                  \
     }
 
 #define LOOK_SIZED(suffix)                                                                         \
-    LOOK(stat##suffix, struct stat##suffix, (const char *path, struct stat##suffix *status), (path, status)) \
-    LOOK(__xstat##suffix, struct stat##suffix, (int version, const char *path, struct stat##suffix *status), (version, path, status))
+    STAT(stat##suffix, struct stat##suffix, (const char *path, struct stat##suffix *status), (path, status)) \
+    STAT(__xstat##suffix, struct stat##suffix, (int version, const char *path, struct stat##suffix *status), (version, path, status))
 
 LOOK_SIZED()
 LOOK_SIZED(64)

@@ -25,6 +25,8 @@ struct native_open {
     int code;
     /* Why the last open has failed, if MPI does not know that it has. */
     bool is_too_long, is_missing;
+    /* Whether this version of the file has been judged already. */
+    bool is_admitted;
 };
 
 /* OMPIO copies a path into a buffer of this size, and adds to it. The program's own path does not
@@ -72,7 +74,7 @@ bool shim_open_native(struct native_open *it, const char *draft, bool is_protect
     it->is_too_long = draft && is_too_long(it, draft);
     if (it->is_too_long) return false;
     it->code = draft ? open_draft(it, draft, mode)
-                     : NATIVE_FILE(open, (it->comm, it->path, mode, it->info, &it->handle));
+                     : open_natively(it->comm, it->path, mode, it->info, &it->handle, it->mode & MPI_MODE_RDONLY && !it->is_admitted);
     return it->code == MPI_SUCCESS;
 }
 
@@ -110,7 +112,7 @@ static MPI_Info without_deferred_open(MPI_Info given) {
 
 /* PnetCDF's second handle must read the version that its first has open, which this `descriptor` leads to. */
 static int open_same_version(struct file *file, MPI_Comm comm, const char *path, MPI_Info info, int descriptor) {
-    struct native_open native = {comm, path, file->mode, info, MPI_FILE_NULL, MPI_SUCCESS, false, false};
+    struct native_open native = {comm, path, file->mode, info, MPI_FILE_NULL, MPI_SUCCESS, false, false, true};
     bool is_open = shim_open_native(&native, NULL, false);
     struct stat wanted, found;
     char link[40];
@@ -157,12 +159,13 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         .clobber = clobber,
     };
     if (!request.writes) info = without_deferred_open(info);
-    struct native_open native = {comm, path, mode, info, MPI_FILE_NULL, MPI_SUCCESS, false, false};
+    struct native_open native = {comm, path, mode, info, MPI_FILE_NULL, MPI_SUCCESS, false, false, false};
     int class = mpi_class(path_open(ranks, path, request, &native, &file->path));
     if (!request.writes) NATIVE(Info_free)(&info);
     if (class != MPI_SUCCESS) return fail_without_file(class);
     /* The job has a draft by a shorter path, so the file could not be left to MPI. */
     if (native.is_too_long) return fail_without_file(MPI_ERR_BAD_FILE);
+    if (native.code == REFUSED_BY_JUDGE) return fail_without_file(MPI_ERR_FILE_IN_USE);
     if (native.is_missing) return fail_without_file(native.code);
     file->handle = native.handle;
     if (file->path) {

@@ -266,10 +266,6 @@ bool is_in_store(const char *path) {
     return class != MPI_ERR_NO_SUCH_FILE;
 }
 
-bool is_missing_from_store(const char *path) {
-    return route_of_query(path).kind == STORED && !is_in_store(path);
-}
-
 /* ncmpi_open calls this first. PnetCDF's own version reads the local file. So a stored file is read
  * through MPI-IO instead, and one that this job is writing is read from its draft. */
 int ncmpi_inq_file_format(const char *path, int *format) {

@@ -110,11 +110,28 @@ void path_finalize(struct comm job);
 /* Says that this process has finalized MPI, and is exiting with 0. */
 void path_exit_with_success(void);
 int path_delete(const char *path, uint64_t job, bool *had_draft);
-int core_second_look(const char *path, uint64_t job, char found[4096]);
-int core_note_early_look(const char *path);
+/* What a rank is to find at a path: what it has found, nothing, another file, or one of a `size` that it cannot read. */
+enum outcome { AS_FOUND, ABSENT, ELSEWHERE, UNREADABLE };
+/* The other file is given to a look by its `path`, and to an open by a `descriptor`. */
+struct answer {
+    enum outcome outcome;
+    int descriptor;
+    uint64_t size;
+    char path[4096];
+};
+/* Its `descriptor` is negative if it has found nothing. */
+struct plain_open {
+    int descriptor;
+    bool may_restart, writes;
+    uint64_t job;
+    bool says_why;
+};
+void core_look_for_missing(const char *path, uint64_t job, bool is_creating, struct answer *answer);
+void core_look_at_found(const char *path, uint64_t job, bool may_be_signpost, struct answer *answer);
+void core_judge_open(const char *path, struct plain_open open, struct answer *answer);
+void core_note_removal(const char *path);
+void core_note_early_look(const char *path);
 int core_check_early_looks(void);
-/* Whether another job than this may have left two saves mixed at `path`. */
-bool may_be_mixed(const char *path, uint64_t job, bool says_why);
 void note_early_read(const char *path);
 /* False if there is no more. */
 bool take_early_read(char path[4096]);

@@ -535,18 +535,49 @@ bool defer_clobber_in_create(const char *path, enum clobber clobber);
 /* For a PnetCDF that reads a file's format by itself. False if the local file will do. Otherwise
  * `descriptor` is the result of its open. */
 bool open_for_format(const char *path, int *descriptor);
-/* After a call on `path` has failed with errno: whether that is a stored file's. If so, the call is to be
+/* After a call on `path` in `dir` has failed with errno: whether that is a stored file's. If so, the call is to be
  * made again, on the path that this leaves there. */
-bool has_stand_in(const char **path, const void *caller);
+bool has_stand_in(int dir, const char **path, const void *caller);
+struct found {
+    mode_t mode;
+    off_t size;
+};
+/* Gives the result of a stat of `path`, and corrects what that has `found`. It was `made_on` that or its stand-in. */
+int follow_look(int dir, const char *path, const char *made_on, struct found *found, const void *caller);
+/* Makes a call of a `function` like stat, whose arguments have `path` and `status`. The `prefix` is of that one's members. */
+#define LOOK(function, dir, prefix, arguments) ({                                                 \
+    const char *asked = path;                                                                     \
+    const void *caller = __builtin_return_address(0);                                             \
+    int result = NEXT(function) arguments;                                                        \
+    if (result < 0 && has_stand_in(dir, &path, caller)) result = NEXT(function) arguments;        \
+    if (result == 0) {                                                                            \
+        struct found found = {status->prefix##mode, status->prefix##size};                        \
+        result = follow_look(dir, asked, path, &found, caller);                                   \
+        status->prefix##mode = found.mode, status->prefix##size = found.size;                     \
+    }                                                                                             \
+    path = asked, result;                                                                         \
+})
+/* Corrects the `result` of a call like access. */
+int follow_access(int result, int dir, const char *path, int mode, const void *caller);
+/* Whether the missing `path` is that of a stored file whose creation would begin empty. */
+bool is_gone_for_creation(const char *path, const void *caller);
+/* Follows the program's own unlink or rename of `path` in `dir`. */
+void note_removal(int dir, const char *path);
 /* The job's name if this process has learnt it, or zero. It calls no MPI, so any thread may ask. */
 uint64_t known_job_name(void);
 /* Aborts the job if the program has missed a stored file before MPI_Init. */
 void check_early_looks(void);
-/* Follows an open without MPI-IO, of `path` from the directory `dir`, which has given `descriptor`. If it has found
- * nothing to read, a stand-in is opened. If the file may mix two saves, nothing can be read by the result. */
+/* Follows an open without MPI-IO, of `path` from the directory `dir`, which has given `descriptor`. The result may be
+ * of a file that was not at the path. If the file is refused, nothing can be read by the result. */
 int follow_plain_open(int descriptor, int dir, const char *path, int flags, const void *caller);
-/* The last of that, for a stream that has been opened as `path`, which `is_missing` if a stand-in was taken. */
-FILE *guard_stream(FILE *stream, const char *path, const char *mode, bool is_missing, const void *caller);
+/* Comes before such an open. Unless this is negative, it is the result: an empty file would hide a restart. */
+int open_before_creating(int dir, const char *path, int flags, const void *caller);
+/* The same two, for a stream. */
+FILE *guard_stream(FILE *stream, const char *path, const char *mode, const void *caller);
+FILE *open_stream_before_creating(const char *path, const char *mode, const void *caller);
+/* MPI's own open. If what any rank has opened `is_judged` and refused, all close it. The error has yet to be raised then. */
+enum { REFUSED_BY_JUDGE = -1 };
+int open_natively(MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI_File *handle, bool is_judged);
 /* Aborts the job if the program has opened such a file before MPI_Init. */
 void check_early_reads(void);
 /* Whether this thread may open a file through MPI. */
@@ -555,8 +586,6 @@ bool may_call_mpi(void);
 int open_to_look(const char *path, MPI_File *handle);
 /* Whether the path leads to a stored file that is known to exist. */
 bool is_in_store(const char *path);
-/* Whether it leads to one that is known not to exist, for this job. */
-bool is_missing_from_store(const char *path);
 /* Whether this thread's open of a stored file has failed in place of such a call, which would call
  * no error handler. */
 bool is_answer_for_pnetcdf(int class);

@@ -7,9 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use sheaf::drafts::{FileName, MAX_FILE_SIZE, OpenFlags};
 use sheaf::{RankMemory, Status};
-use sheaf_file::{
-    Closing, Comm, FileState, HandleId, Incomplete, OpenFile, OpenOptions, SharedState,
-};
+use sheaf_file::{Closing, Comm, FileState, HandleId, OpenFile, OpenOptions, SharedState};
 
 use crate::error::{Class, Error, Result};
 use crate::hub::{HubPeers, connect_holders};
@@ -73,8 +71,17 @@ impl File {
         let is_hdf5 = mode.is_hdf5 && writes;
         let by_path = crate::routes::is_stored_by_name(&name);
         let may_restart = mode.reads && !(is_hdf5 || truncate || exclusive);
-        let flags = OpenFlags { create, exclusive, truncate, by_path, is_hdf5, may_restart };
-        let options = OpenOptions { writes, flags, job, is_whole_job, is_update, connect_holders };
+        let flags =
+            OpenFlags { create, exclusive, truncate, by_path, is_hdf5, may_restart, cleared: None };
+        let options = OpenOptions {
+            writes,
+            appends: mode.append,
+            flags,
+            job,
+            is_whole_job,
+            is_update,
+            connect_holders,
+        };
         let opened = OpenFile::open(comm, name.clone(), options, common);
         // After any other error the store may not answer, and a second wait would only delay that error.
         let has_answered = opened.as_ref().err().is_none_or(|it| it.status == Status::NotCommitted);
@@ -247,20 +254,11 @@ fn look_for_incomplete(name: &FileName, mode: Mode) -> Result<()> {
     if !found.as_ref().is_some_and(|found| found.is_newer) {
         LOOKED_FOR.lock().insert(hash);
     }
-    let Some(Incomplete { name: incomplete, is_newer, is_own }) = found else { return Ok(()) };
-    if is_own && is_restart {
-        return Err(Class::IO.because(format!(
-            "cannot open {name}: this job has left its last save of it unfinished, in the file {incomplete}. \
-             Save it anew, and close it with H5Fclose or nc_close"
-        )));
+    let Some(found) = found else { return Ok(()) };
+    if is_restart {
+        found.check_restart(name)?;
     }
-    if is_newer && is_restart {
-        return Err(Class::FILE_IN_USE.because(format!(
-            "cannot open {name}: a job has ended well without closing or flushing a newer version of it, which \
-             is the file {incomplete}. To restart from that, `sheaf export` it and `sheaf import` the result \
-             as {name}. To do without it, run `sheaf rm {incomplete}`"
-        )));
-    }
+    let incomplete = found.name;
     let notice = format!(
         "a job has not finished {name}. What it wrote is in the file {incomplete}: \
          `sheaf export` copies that out, and `sheaf rm` removes it"

@@ -63,7 +63,7 @@ fn translate(error: sheaf_paths::Error) -> Error {
 }
 
 /// Prints `notice` on standard error, unless this process has done so before.
-fn say_once(notice: String) {
+pub fn say_once(notice: String) {
     static SAID: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
     if SAID.lock().insert(xxhash_rust::xxh3::xxh3_64(notice.as_bytes())) {
         std::io::stderr().write_all(format!("sheaf: {notice}\n").as_bytes()).ok();

@@ -307,6 +307,16 @@ pub struct Remove {
     location: LocationOption,
 }
 
+/// Has the signpost of `file`, if there is one, stand for the checkpoint that its user has just made the newest.
+pub fn point_signpost(client: &CommandClient, file: &FileName) -> Result<()> {
+    let signpost = Signpost::of(&client.site, file).filter(|it| Signpost::stands_at(it.path()));
+    let Some(signpost) = signpost else { return Ok(()) };
+    let Some(newest) = client.file(file)?.checkpoints.pop() else { return Ok(()) };
+    signpost
+        .point_at(&newest)
+        .with_context(|| format!("cannot rewrite {}", signpost.path().display()))
+}
+
 impl Remove {
     pub fn run(mut self) -> Result<()> {
         let client = self.location.connect()?;
@@ -316,7 +326,7 @@ impl Remove {
         if let Some(number) = self.after {
             runtime.block_on(store.go_back(&self.file, Checkpoint(number)))?;
             runtime.block_on(store.settle_chosen(&self.file));
-            return Ok(());
+            return point_signpost(&client, &self.file);
         }
         if let Some(number) = self.checkpoint {
             return Ok(runtime.block_on(store.remove_one(&self.file, Checkpoint(number)))?);

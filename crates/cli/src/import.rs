@@ -105,6 +105,9 @@ impl Args {
             let pieces = crew.work("Importing", |_| opened.find_data(share))?;
             let read = |wanted: &Extents, into: &mut [u8]| opened.read(input, wanted, into);
             let data_bytes = Feed::save(crew, "Importing", arguments, pieces, read)?.bytes;
+            if crew.is_first() {
+                crate::files::point_signpost(&client, &name)?;
+            }
             if crew.is_first() && self.format.is_none() && opened.is_netcdf() {
                 show::remark(
                     "that netCDF file was imported as bytes. For named arrays, add --format netcdf",

@@ -9,6 +9,7 @@ use sheaf_core::image::Root;
 use sheaf_core::{Cluster, ServerId, Status, timeouts};
 use sheaf_folder::open_storage;
 use sheaf_net::Host;
+use sheaf_net::os::Site;
 use sheaf_store::{Reader, SegmentReader, Servers, Storage};
 
 use crate::backend::{self, Backend};
@@ -31,8 +32,9 @@ pub struct Context {
     pub(crate) renewed_servers: Arc<Mutex<Option<Arc<Servers>>>>,
     /// For how long [`Self::retry_catalog`] asks.
     pub(crate) catalog_patience: Duration,
-    /// Whether a write that lacks room searches the store for files that MPI-IO has deleted.
-    pub frees_deleted_files: bool,
+    /// If this is set, a write that lacks room searches the store for files that MPI-IO has deleted.
+    /// Their signposts are at this site.
+    pub frees_deleted_files: Option<Arc<Site>>,
 }
 
 impl Context {
@@ -64,7 +66,7 @@ impl Context {
             backend,
             renewed_servers,
             catalog_patience,
-            frees_deleted_files: false,
+            frees_deleted_files: None,
         }
     }
 
@@ -97,7 +99,7 @@ impl Context {
         let renewed = Self::with_servers(&self.host, latest, self.ledger.clone(), servers);
         Some(Self {
             renewed_servers: self.renewed_servers.clone(),
-            frees_deleted_files: self.frees_deleted_files,
+            frees_deleted_files: self.frees_deleted_files.clone(),
             ..renewed
         })
     }

@@ -17,7 +17,7 @@ pub fn context(cluster: Cluster) -> Context {
     Context {
         renewed_servers: Default::default(),
         catalog_patience: timeouts::maintenance_catalog_retry(&cluster),
-        frees_deleted_files: false,
+        frees_deleted_files: None,
         ledger: Ledger::new(&host, Arc::new(MemoryCatalog::default())),
         storage: sheaf_folder::open_storage(&host, &servers),
         backend: crate::backend::open(&host, cluster.stripe),

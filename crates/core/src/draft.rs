@@ -231,6 +231,8 @@ pub struct OpenFlags {
     pub is_hdf5: bool,
     /// Although the open may create the file, it may be a restart's, which would take a new one for a cold start.
     pub may_restart: bool,
+    /// The checkpoint that has been taken from the file's path. A draft that would begin with it begins empty.
+    pub cleared: Option<AttemptId>,
 }
 
 /// What an attempt knows when it starts a draft.
@@ -298,6 +300,10 @@ impl DraftStart<'_> {
         if let Some(base) = base.filter(|_| current.is_none()) {
             self.check_no_other_job(base)?;
         }
+        if current.is_none() && base.is_some_and(|base| Some(base.attempt) == self.flags.cleared) {
+            let flags = OpenFlags { truncate: true, exclusive: false, cleared: None, ..self.flags };
+            return Self { flags, ..*self }.choose(owner, real, shared);
+        }
         let is_deleted = self.job.is_some() && base.is_some_and(|base| base.deleter().is_some());
         let is_synced = current.and(shared.draft.as_ref()).is_some_and(|it| it.is_synced);
         let visible = base.filter(|_| !is_deleted);
@@ -334,7 +340,7 @@ impl DraftStart<'_> {
     }
 
     /// Fails if another job, which has not ended well, has left its save half done in `base` or has deleted it.
-    fn check_no_other_job(&self, base: &KeptCheckpoint) -> Result<(), SheafError> {
+    pub fn check_no_other_job(&self, base: &KeptCheckpoint) -> Result<(), SheafError> {
         let Some(own) = self.job else { return Ok(()) };
         let is_another = |job: Option<RunId>| job.is_some_and(|job| job != own.id);
         // An exclusive creation is meant to destroy nothing. h5py's mode "a" tries one after any failed open.

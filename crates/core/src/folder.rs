@@ -7,6 +7,7 @@ mod mark;
 mod names;
 mod outline;
 mod place;
+mod put_back;
 
 use std::fmt;
 use std::num::NonZero;
@@ -20,6 +21,7 @@ pub use self::mark::{GoneBack, Mark, Stamp};
 pub use self::names::*;
 pub use self::outline::{DirMark, Outline};
 pub use self::place::{DirIdentity, Place, Standing};
+pub use self::put_back::put_back_refusal;
 use crate::FileName;
 pub use crate::expiry::Condition;
 

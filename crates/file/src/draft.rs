@@ -48,6 +48,8 @@ const MOST_FETCHED_FOR_EACH_BYTE: u64 = 3;
 pub struct OpenOptions {
     /// Whether the file may be changed. Otherwise the open is a snapshot.
     pub writes: bool,
+    /// Whether the program means to write at the file's end.
+    pub appends: bool,
     /// What is to happen if the file exists, or does not.
     pub flags: OpenFlags,
     /// A random name that the processes of this job have agreed on.
@@ -98,18 +100,15 @@ impl OpenDraft {
         let read = options.writes.then(|| last_read::of_any(comm, name)).flatten();
         let mut owned = None;
         let ticket = comm.lead_with_bytes(|| {
-            if options.flags.by_path {
-                if endings::is_undecided(name) {
-                    // A write may have taken the room of the file, which this process has deleted.
-                    looks::take_down_if_removed(session, name);
-                }
-                looks::check_signpost(session, name)?;
-                looks::show(session, name);
-            }
             let job = deleting::draft_of(options.job, name, options.writes);
+            let flags = looks::check_path(session, name, job.id, options)?;
             let store = session.store();
             let (draft, ticket) =
-                session.wait(store.draft_after_reading(read, Some(job), name, options.flags))?;
+                session.wait(store.draft_after_reading(read, Some(job), name, flags))?;
+            // Not before, or another open of the job could find the path taken, and begin with the old bytes.
+            if flags.by_path {
+                looks::follow_open(session, name);
+            }
             owned = Some(draft);
             Ok(encode(&ticket))
         })?;
@@ -838,10 +837,10 @@ impl OpenDraft {
         edits: Option<&Edits>,
         copiers: Copiers,
     ) -> Result<u64> {
-        let outcome = self.stored.session.close(&mut draft, declared, edits, copiers);
-        if outcome.is_ok() && self.options.flags.by_path {
-            looks::show(self.stored.session, &self.name);
-        }
+        let session = self.stored.session;
+        let close = || session.close(&mut draft, declared, edits, copiers);
+        let outcome =
+            looks::around_commit(session, &self.name, self.job_draft().id, self.options, close);
         self.after_leaving(draft);
         outcome
     }

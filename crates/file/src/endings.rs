@@ -40,10 +40,6 @@ pub fn note_commit(file: &FileName, job: RunId, closes: u64) {
     }
 }
 
-pub fn is_undecided(file: &FileName) -> bool {
-    UNDECIDED.lock().contains_key(file)
-}
-
 /// Whether anything of this process's depends on how its job ends.
 pub fn awaits_good_end() -> bool {
     !UNDECIDED.lock().is_empty()

@@ -29,6 +29,27 @@ pub struct Incomplete {
     pub is_own: bool,
 }
 
+impl Incomplete {
+    /// Fails a restart from `file`, if the program takes this version for saved.
+    pub fn check_restart(&self, file: &FileName) -> Result<()> {
+        let incomplete = &self.name;
+        if self.is_own {
+            return Err(Status::Unavailable.because(format!(
+                "cannot open {file}: this job has left its last save of it unfinished, in the file {incomplete}. \
+                 Save it anew, and close it with H5Fclose or nc_close"
+            )));
+        }
+        if self.is_newer {
+            return Err(Status::Conflict.because(format!(
+                "cannot open {file}: a job has ended well without closing or flushing a newer version of it, which \
+                 is the file {incomplete}. To restart from that, `sheaf export` it and `sheaf import` the result \
+                 as {file}. To do without it, run `sheaf rm {incomplete}`"
+            )));
+        }
+        Ok(())
+    }
+}
+
 fn newest_attempt(file: &FileName) -> Result<Option<AttemptId>> {
     let session = session()?;
     Ok(session.wait(session.store().marked_newest(file))?.map(|kept| kept.attempt))

@@ -51,7 +51,7 @@ mod team;
 mod watching;
 
 pub use sheaf_core::open_file::HandleId;
-pub use sheaf_fs::Signpost;
+pub use sheaf_fs::{Signpost, SignpostText, if_present};
 
 pub use self::access::{Access, AccessRuns, Strides};
 pub use self::coherence::{answer_claims, answer_recall, lock_for_access, lock_for_resize, size};
@@ -62,9 +62,12 @@ pub use self::file::OpenFile;
 pub use self::held::{ConnectHolders, HeldPart, Holders, answer_without_a_thread};
 pub use self::holdings::Peers;
 pub use self::incomplete::{Incomplete, find_incomplete};
+pub use self::looks::{insist, is_readable, note_removal};
 pub use self::news::Counter;
 pub use self::other_opens::OtherOpens;
-pub use self::second_look::{check_flat_file, check_stand_in, second_look};
+pub use self::second_look::{
+    Sight, UNKNOWN_SIZE, judge_flat_path, judge_image, look_at_found, look_for_missing,
+};
 pub use self::session::{finish, start};
 pub use self::state::{Closing, FileState, SharedState, lock_together};
 pub use sheaf_core::comm::{Collectives, Comm, Failure};

@@ -1,122 +1,183 @@
-//! Asking the store, for a program that has not found a stored file at its path, or reads it there.
+//! Asking the store, for a program that looks at the path of a stored file without MPI-IO, or opens it.
 
 use std::path::{Path, PathBuf};
 
 use sheaf::Status;
-use sheaf::drafts::{FileName, Session};
-use sheaf_core::folder::{Format, file_path, flat_image, object_path};
-use sheaf_core::records::File;
-use sheaf_fs::{Signpost, within_from};
+use sheaf::drafts::{FileName, MAX_FILE_SIZE, OpenFlags, Session};
+use sheaf_core::draft::DraftStart;
+use sheaf_core::folder::{CHECKPOINTS_SUFFIX, file_path};
+use sheaf_core::records::{File, KeptCheckpoint};
+use sheaf_fs::{Signpost, SignpostText, if_present, within_from};
 
+use crate::Result;
 use crate::deleting::draft_of;
 use crate::incomplete::find_incomplete;
-use crate::looks::put_up_if_due;
+use crate::looks::{image_of, insist, is_flat, may_be_trusted_empty, put_back};
 use crate::session::session;
 
-/// The newest image of a flat file, which has this `record`.
-fn image_of(session: &Session, record: &File) -> Option<PathBuf> {
-    record.policy.filter(|policy| policy.format == Format::Flat)?;
-    let newest = record.checkpoints.last()?;
-    let image = object_path(&newest.root.dir, flat_image(newest.attempt));
-    match within_from(&image) {
-        Some(rest) => Some(session.site().from.as_ref()?.join(rest)),
-        None => Some(session.site().path.join(image)),
+/// The size of a file whose size cannot be learnt. A program that writes at its end gets an error.
+pub const UNKNOWN_SIZE: u64 = MAX_FILE_SIZE;
+
+/// What a program is to find at a path.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Sight {
+    /// What it has found there.
+    AsFound,
+    /// Nothing.
+    Absent,
+    /// The bytes of a flat file, which are at this path.
+    Flat(PathBuf),
+    /// A file of this size, which only MPI-IO can read.
+    Stored(u64),
+}
+
+fn is_deleted_by(job: u64, name: &FileName, newest: &KeptCheckpoint) -> bool {
+    newest.deleter() == Some(draft_of(job, name, false).id)
+}
+
+/// `None` if no store is named, so that no save of this job can succeed either.
+fn named_session() -> Result<Option<&'static Session>> {
+    match session() {
+        Err(why) if why.status == Status::Invalid => Ok(None),
+        session => session.map(Some),
     }
 }
 
-/// For a program that has not found the file `name` at its path. Gives a path at which it finds a file
-/// instead, unless the store is known to lack it too.
-pub fn second_look(name: &FileName) -> Option<PathBuf> {
-    let session = match session() {
-        Ok(session) => session,
-        // No store is named, so no save of this job can succeed either.
-        Err(why) if why.status == Status::Invalid => return None,
-        Err(why) => return Some(unless_known(name, &why)),
+/// For a program of this `job` that has not found the file `name` at its path, and perhaps `is_creating` it.
+pub fn look_for_missing(name: &FileName, job: u64, is_creating: bool) -> Sight {
+    // The program's open then fails, where an answer of no would have made it start from nothing.
+    try_look_for_missing(name, job, is_creating).unwrap_or_else(|why| {
+        tracing::warn!(
+            "cannot tell whether {name} exists, so the program is told that it does: {why}"
+        );
+        Sight::Stored(UNKNOWN_SIZE)
+    })
+}
+
+fn try_look_for_missing(name: &FileName, job: u64, is_creating: bool) -> Result<Sight> {
+    let Some(session) = named_session()? else { return Ok(Sight::AsFound) };
+    let has_a_place = session.folder().is_none() || file_path(name).is_ok();
+    let Some(signpost) = Signpost::of(session.site(), name).filter(|_| has_a_place) else {
+        return Ok(Sight::AsFound);
     };
-    let signpost = Signpost::of(session.site(), name)?;
-    if session.site().cluster.folder.is_some() {
-        file_path(name).ok()?;
+    let record = session.wait(session.store().file_to_read(name))?;
+    if record == File::default() {
+        // A program takes a file for saved that it has left unfinished and has then ended well.
+        let is_saved = find_incomplete(name, 0)?.is_some_and(|found| found.is_newer);
+        return Ok(if is_saved { Sight::Stored(UNKNOWN_SIZE) } else { Sight::AsFound });
     }
-    let record = match session.wait(session.store().file_to_read(name)) {
-        Ok(record) if record == File::default() => return stand_in_for_unfinished(name),
-        Ok(record) => record,
-        Err(why) => return Some(unless_known(name, &why)),
+    if let Some(own) = session.wait(session.store().marked_newest(name))? {
+        // Only what all the job's ranks know may count, or they would disagree.
+        let asker = draft_of(job, name, false).id;
+        let was_shown = own.lineage.is_some_and(|it| it.job == asker || is_creating);
+        if is_deleted_by(job, name, &own) || (was_shown && may_be_trusted_empty(session, &signpost))
+        {
+            return Ok(Sight::Absent);
+        }
+    }
+    // A program that has been told of the file must not find that its creation begins empty.
+    put_back(session, &signpost, &record);
+    let Some(newest) = record.newest()? else { return Ok(Sight::Stored(UNKNOWN_SIZE)) };
+    let places = is_flat(&record).then(|| [signpost.path().to_owned(), image_of(session, newest)]);
+    let place = places.into_iter().flatten().find(|path| path.exists());
+    Ok(place.map_or(Sight::Stored(newest.size), Sight::Flat))
+}
+
+/// For a program of this `job` that has found a file at the path of `name`, which may be a signpost's `text`.
+/// One that has been renamed is no longer at the path of any `name`.
+pub fn look_at_found(name: Option<&FileName>, text: Option<&SignpostText>, job: u64) -> Sight {
+    let ask = |name: &FileName| {
+        let session = session().ok()?;
+        let newest = session.wait(session.store().marked_newest(name)).ok()??;
+        if is_deleted_by(job, name, &newest) {
+            return Some(Sight::Absent);
+        }
+        let is_newest = Signpost::of(session.site(), name)?.stands_for(text?, &newest).ok()?;
+        is_newest.then_some(Sight::Stored(newest.size))
     };
-    put_up_if_due(&signpost, &record);
-    // Every rank may be looking, so a flat file is put back only by the open that follows.
-    let places = [Some(signpost.path().to_owned()), image_of(session, &record)];
-    Some(places.into_iter().flatten().find(|path| path.exists()).unwrap_or_else(Signpost::stand_in))
+    let by_text = |text: &SignpostText| Sight::Stored(text.size().unwrap_or(UNKNOWN_SIZE));
+    name.and_then(ask).or(text.map(by_text)).unwrap_or(Sight::AsFound)
 }
 
-/// A program takes a file for saved that it has left unfinished and has then ended well. Its open will say so.
-fn stand_in_for_unfinished(name: &FileName) -> Option<PathBuf> {
-    match find_incomplete(name, 0) {
-        Ok(found) => found.filter(|it| it.is_newer).map(|_| Signpost::stand_in()),
-        Err(why) => Some(unless_known(name, &why)),
+/// Judges an open of the `real` path, which has no links in it, if a flat file of the store or of
+/// `SHEAF_FROM` belongs there. The caller must make sure that its file had that path throughout.
+///
+/// # Errors
+/// If `MPI_File_open` would refuse the `job` that file, for an open that perhaps `may_restart`.
+pub fn judge_flat_path(real: &Path, job: u64, may_restart: bool) -> Result<Sight> {
+    let mut beside = real.as_os_str().to_owned();
+    beside.push(CHECKPOINTS_SUFFIX);
+    if matches!(if_present(Path::new(&beside).metadata()), Ok(None)) {
+        return Ok(Sight::AsFound);
     }
-}
-
-/// The program's open then fails, where an answer of no would have made it start from nothing.
-fn unless_known(name: &FileName, why: &sheaf::SheafError) -> PathBuf {
-    tracing::warn!("cannot tell whether {name} exists, so the program is told that it does: {why}");
-    Signpost::stand_in()
-}
-
-/// Fails if `path` leads to a flat file of the store or of `SHEAF_FROM`, in which another than this `job` may have
-/// left two saves mixed.
-pub fn check_flat_file(path: &Path, job: u64) -> crate::Result<()> {
-    let Some(path) = path.canonicalize().ok().filter(|it| has_checkpoints_beside(it)) else {
-        return Ok(());
+    let Some(session) = named_session()?.filter(|it| it.folder().is_some()) else {
+        return Ok(Sight::AsFound);
     };
-    let Some(session) = folder_session().filter(|_| !Signpost::stands_at(&path)) else {
-        return Ok(());
+    let name_in = |folder: Option<&Path>| -> Result<Option<FileName>> {
+        let Some(folder) = folder else { return Ok(None) };
+        let folder = insist(folder, || if_present(folder.canonicalize()))?;
+        let name = folder.and_then(|folder| real.strip_prefix(folder).ok()?.to_str());
+        Ok(name.and_then(|name| FileName::new(name).ok()).filter(|name| file_path(name).is_ok()))
     };
-    let name_in = |folder: &PathBuf| {
-        FileName::new(path.strip_prefix(folder.canonicalize().ok()?).ok()?.to_str()?).ok()
+    if let Some(name) = name_in(session.folder())?
+        && let Some(newest) = judge_newest(&name, job, may_restart)?
+        && within_from(&newest.root.dir).is_none()
+    {
+        if is_deleted_by(job, &name, &newest) {
+            return Ok(Sight::Absent);
+        }
+        let is_behind = session.wait(session.store().check_path(&name))?;
+        return Ok(if is_behind {
+            Sight::Flat(image_of(session, &newest))
+        } else {
+            Sight::AsFound
+        });
+    }
+    let Some(name) = name_in(session.site().from.as_deref())? else { return Ok(Sight::AsFound) };
+    let record = session.wait(session.store().file(&name))?;
+    let is_at_path = |kept: &KeptCheckpoint| {
+        let image = image_of(session, kept);
+        let identity = |path: &Path| insist(path, || if_present(sheaf_fs::stamp_of(path)));
+        let both = identity(&image)?.zip(identity(real)?);
+        Ok(both.is_some_and(|(image, real)| image.is_same_file(real)))
     };
-    if let Some(name) = name_in(&session.site().path) {
-        check_own_store(session, &name, job)?;
+    let mut theirs = record.checkpoints.iter().filter(|kept| within_from(&kept.root.dir).is_some());
+    let Some(newest) = theirs.next_back() else { return Ok(Sight::AsFound) };
+    judge_newest(&name, job, may_restart)?;
+    for older in theirs {
+        let is_older: Result<bool> = is_at_path(older);
+        if is_older? {
+            let path = real.display();
+            return Err(sheaf_core::folder::put_back_refusal(
+                &path,
+                &name,
+                Some(older.number),
+                newest.number,
+            ));
+        }
     }
-    session.site().from.as_ref().and_then(name_in).map_or(Ok(()), |name| check_from(session, &name))
+    Ok(Sight::AsFound)
 }
 
-/// The same for the file `name`, whose newest image [stands in](second_look) for it if it is flat.
-pub fn check_stand_in(name: &FileName, job: u64) -> crate::Result<()> {
-    let Some(session) = folder_session() else { return Ok(()) };
-    let record = unless_unknown(session.wait(session.store().file(name)))?;
-    if image_of(session, &record).is_none() {
-        return Ok(());
+/// The path of the newest image of the flat file `name`, if the `job` may read that.
+pub fn judge_image(name: &FileName, job: u64) -> Result<Option<PathBuf>> {
+    let newest = judge_newest(name, job, true)?;
+    newest.map(|newest| Ok(image_of(session()?, &newest))).transpose()
+}
+
+/// The checkpoint of `name` that the `job` would get from `MPI_File_open`, or the refusal.
+fn judge_newest(name: &FileName, job: u64, may_restart: bool) -> Result<Option<KeptCheckpoint>> {
+    let session = session()?;
+    if may_restart && let Some(unfinished) = find_incomplete(name, job)? {
+        unfinished.check_restart(name)?;
     }
-    check_own_store(session, name, job).and_then(|()| check_from(session, name))
-}
-
-fn has_checkpoints_beside(path: &Path) -> bool {
-    let mut beside = path.as_os_str().to_owned();
-    beside.push(".sheaf");
-    Path::new(&beside).exists()
-}
-
-fn folder_session() -> Option<&'static Session> {
-    session().ok().filter(|it| it.site().cluster.folder.is_some())
-}
-
-/// If a file's checkpoints are damaged or closed, the file may be all that there is.
-fn unless_unknown<T: Default>(found: crate::Result<T>) -> crate::Result<T> {
-    found.or_else(|why| if why.status == Status::Unavailable { Err(why) } else { Ok(T::default()) })
-}
-
-fn check_own_store(session: &Session, name: &FileName, job: u64) -> crate::Result<()> {
-    let newest = unless_unknown(session.wait(session.store().marked_newest(name)))?;
-    let own = Some(draft_of(job, name, false).id);
-    let of_another = newest.filter(|it| ![it.awaited_job(), it.deleter()].contains(&own));
-    of_another.map_or(Ok(()), |newest| newest.check_settled(name))
-}
-
-/// Fails as a load would, if the job reads `name` from `SHEAF_FROM`.
-fn check_from(session: &Session, name: &FileName) -> crate::Result<()> {
-    let newest = unless_unknown(session.wait(session.store().file(name)))?.checkpoints.pop();
-    if newest.is_some_and(|it| it.is_provisional() && within_from(&it.root.dir).is_some()) {
-        session.wait(session.store().checkpoint(name, None))?;
-    }
-    Ok(())
+    let Some(newest) = session.wait(session.store().marked_newest(name))? else {
+        return match session.wait(session.store().file(name))? == File::default() {
+            true => Ok(None),
+            false => session.wait(session.store().checkpoint(name, None)).map(Some),
+        };
+    };
+    let (flags, job) = (OpenFlags::default(), Some(draft_of(job, name, false)));
+    let open = DraftStart { real: name, flags, held: None, damage: None, blank: None, job };
+    open.check_no_other_job(&newest).map(|()| Some(newest))
 }

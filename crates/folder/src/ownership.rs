@@ -15,7 +15,8 @@
 //! Only the first two rest on the file itself. The others rest on a directory that a stranger may have
 //! planted, and count only if its owner could have replaced the file himself.
 //!
-//! A job that only reads replaces the file only to bring it forward.
+//! A job that only reads replaces the file only to bring it forward. One that names the file by its path does so
+//! only after a crash, and is [refused](Folder::check_path) any other checkpoint than the newest.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use futures::future::try_join;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::{
     Description, Format, Found, GoneBack, Mark, Stamp, flat_image, object_path, parse_object,
+    put_back_refusal,
 };
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{AttemptId, ByteRange, Checkpoint, FileName, SheafError, Status};
@@ -140,6 +142,33 @@ impl Folder {
     pub async fn check_is_own(&self, file: &FileName) -> Result<(), SheafError> {
         let change = self.no_change(file)?;
         if change.owns_target().await? { Ok(()) } else { Err(change.foreign_target()) }
+    }
+
+    /// Fails if the path of the flat `file` has another of its checkpoints than the newest, unless that one has
+    /// yet to take its place. Says whether it has. A file that is no checkpoint's is [not judged](Self::check_is_own).
+    pub async fn check_path(&self, file: &FileName) -> Result<bool, SheafError> {
+        let change = self.no_change(file)?;
+        let look = async || {
+            let found = change.checkpoints.newest().await?.and_then(|it| it.description.ok());
+            let flat = found.filter(|it| it.policy.format == Format::Flat).map(|it| it.checkpoint);
+            Ok::<_, SheafError>(flat.zip(change.target_stamp().await?))
+        };
+        let mut found = look().await?;
+        // Each further round needs another process to have committed, or to have replaced the file.
+        while let Some((newest, stamp)) = found {
+            let refusal = match change.check_against(&newest, stamp).await {
+                Err(refusal) if refusal.status == Status::Conflict => refusal,
+                checked => return checked,
+            };
+            found = look().await?;
+            if found
+                .as_ref()
+                .is_some_and(|now| now.0.attempt == newest.attempt && now.1.is_same_version(stamp))
+            {
+                return Err(refusal);
+            }
+        }
+        Ok(false)
     }
 
     pub(super) async fn stamp(&self, path: &str) -> Result<Option<Stamp>, SheafError> {
@@ -376,6 +405,40 @@ impl Change {
             return Ok(true);
         }
         Ok(self.mark_on(self.target()).await?.is_image_of(stamp, attempt))
+    }
+
+    /// As [`Folder::check_path`], for a flat file that has this `stamp`.
+    async fn check_against(
+        &self,
+        newest: &KeptCheckpoint,
+        stamp: Stamp,
+    ) -> Result<bool, SheafError> {
+        let (image, mark) =
+            (self.image_of(newest.number, newest.attempt), self.mark_on(self.target()).await?);
+        if mark.is_image_of(stamp, newest.attempt) || self.is_file_at(&image, stamp).await? {
+            return Ok(false);
+        }
+        if self.is_claimed_by(&image, stamp).await? {
+            return Ok(true);
+        }
+        let mut at_path = None;
+        for older in self.checkpoints.record().await?.checkpoints.iter().rev() {
+            let has_its_bytes =
+                async || self.has_bytes_of_any(stamp, std::slice::from_ref(older)).await;
+            if older.number < newest.number
+                && (mark.is_image_of(stamp, older.attempt) || has_its_bytes().await?)
+            {
+                at_path = Some(older.number);
+                break;
+            }
+        }
+        // A later checkpoint may have had the same bytes as an older one.
+        let is_another = at_path.is_some() || self.is_known_image(stamp).await?;
+        if !is_another || self.has_bytes_of_any(stamp, std::slice::from_ref(newest)).await? {
+            return Ok(false);
+        }
+        let path = self.folder.files.show(self.target());
+        Err(put_back_refusal(&path, &self.checkpoints.file, at_path, newest.number))
     }
 
     /// Whether the flat file, which has this `stamp`, can be told for Sheaf's own without being read.

@@ -34,5 +34,5 @@ pub use rights::privacy::pass_on_rights;
 pub use rights::private_dir::make_private_dir;
 pub use rights::unmapped::is_own_path;
 pub use rights::{LateRights, MissedRights, Rights, TakenRights};
-pub use signpost::Signpost;
+pub use signpost::{Signpost, SignpostText};
 pub use site::{check_from, open_site};

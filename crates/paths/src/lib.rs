@@ -74,7 +74,7 @@ pub use self::guard::name_launch_by;
 pub use self::handle::{Alarm, Handle};
 pub use self::opening::{MpiFile, Opened, draft_path, is_open_in, open};
 pub use self::place::Place;
-pub use self::previous::{check_no_other_copy, why_missing};
+pub use self::previous::{check_no_other_copy, check_other_jobs, why_missing};
 pub use self::reading::name_readers;
 pub use self::rivals::leftovers;
 pub use self::routes::{Route, Routes};

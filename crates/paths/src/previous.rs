@@ -13,7 +13,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use crate::entry::{Entry, Version};
-use crate::error::{Error, ErrorKind, Result, if_present, insist, is_unusable_place, undone};
+use crate::error::{Error, ErrorKind, Result, if_present, insist, is_unusable_place, look, undone};
 use crate::permissions::could_have_written;
 use crate::place::{INCOMPLETE, Listed, Note, Place};
 use crate::rivals::conflict;
@@ -31,14 +31,16 @@ pub fn check_no_other_copy(place: &Place, job: u64) -> Result<()> {
 /// its first save unfinished. A program that finds no file there would otherwise start from nothing.
 pub fn why_missing(path: &Path, job: u64) -> Option<Error> {
     // This runs for every path that a program misses, so nearly all must end after one look.
-    if !path.with_file_name(INCOMPLETE).is_dir() {
+    if matches!(look(|| path.with_file_name(INCOMPLETE).metadata()), Ok(None)) {
         return None;
     }
     let place = Place::of(path.as_os_str().as_bytes())?;
-    let notes = place.list_notes().ok()?;
-    let checked =
-        deleted::check(&place, job, &notes).and_then(|()| unfinished::check(&place, &notes));
-    checked.err().filter(|error| error.kind == ErrorKind::Conflict)
+    let check = || {
+        let notes = look(|| place.list_notes())?.unwrap_or_default();
+        deleted::check(&place, job, &notes).and_then(|()| unfinished::check(&place, &notes))
+    };
+    // A fault that hides the notes is no sign that there are none.
+    check().err().filter(|error| error.kind != ErrorKind::Denied)
 }
 
 /// As [`check_no_other_copy`]. An open that `may_restart` also fails if it would miss the last save.

@@ -105,6 +105,11 @@ pub trait Drafts: Send + Sync {
         edits: Option<&Edits>,
     ) -> Result<u64, SheafError>;
 
+    /// See [`sheaf_folder::Folder::check_path`]. Only a flat file is at its path.
+    async fn check_path(&self, _: &Context, _: &FileName) -> Result<bool, SheafError> {
+        Ok(false)
+    }
+
     /// The newest checkpoint that `file` has in this very store, with its mark.
     async fn marked_newest(
         &self,

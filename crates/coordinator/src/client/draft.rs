@@ -15,12 +15,13 @@ use sheaf_core::draft::{DraftStart, JobDraft, OpenFlags};
 use sheaf_core::provisional::Edits;
 use sheaf_core::records::{File, Purpose};
 use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, RunId, SheafError, Status};
+use sheaf_fs::Signpost;
 use sheaf_net::{InjectedBug, JoinHandle};
 
 #[cfg(doc)]
 use super::DraftAccess;
 use super::{DraftTicket, StoreClient, Vouching};
-use crate::Copiers;
+use crate::{Context, Copiers};
 
 /// One open's membership of a draft. If it is dropped, it ends when its lease lapses, as after a
 /// crash.
@@ -69,6 +70,11 @@ impl StoreClient {
             Err(missing) if missing.status == Status::NotCommitted && had_draft => Ok(()),
             removed => removed,
         }
+    }
+
+    /// See [`sheaf_folder::Folder::check_path`].
+    pub async fn check_path(&self, file: &FileName) -> Result<bool, SheafError> {
+        self.context.backend.check_path(&self.context.for_job(), file).await
     }
 
     /// Frees the drafts that dead jobs have left of a removed `file`. If there are any, this watches
@@ -164,6 +170,18 @@ impl StoreClient {
         let parity = draft.policy.parity;
         let ticket = DraftTicket { owner: id, parity, shared_domains, revision, begun_from };
         Ok((draft, ticket))
+    }
+}
+
+impl Context {
+    /// Follows the freeing of a deleted `file`. A signpost without checkpoints would fail every open of that name.
+    pub(crate) async fn take_signpost_down_if_removed(&self, file: &FileName) {
+        let signpost = self.frees_deleted_files.as_ref().and_then(|site| Signpost::of(site, file));
+        if let Some(signpost) = signpost
+            && self.backend.marked_newest(self, file).await == Ok(None)
+        {
+            signpost.take_down().ok();
+        }
     }
 }
 

@@ -128,6 +128,7 @@ impl Context {
                 && !has_pins(&seen)
             {
                 self.remove_deleted(&file, &newest, &seen).await.ok();
+                self.take_signpost_down_if_removed(&file).await;
             }
         }
         Ok(())

@@ -85,8 +85,8 @@ impl StoreClient {
 
     /// As this one, but its writes take the room of files that MPI-IO has deleted, if they need it.
     #[must_use]
-    pub fn freeing_deleted_files(self) -> Self {
-        Self::within(Context { frees_deleted_files: true, ..self.context })
+    pub fn freeing_deleted_files(self, site: Arc<sheaf_net::os::Site>) -> Self {
+        Self::within(Context { frees_deleted_files: Some(site), ..self.context })
     }
 
     /// This client if any of its aggregators answers, and otherwise one that has the servers rebuild.

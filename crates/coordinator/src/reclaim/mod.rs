@@ -61,7 +61,7 @@ impl Context {
         revoked: &BTreeSet<Epoch>,
         is_first_try: bool,
     ) -> Result<Freed, SheafError> {
-        if self.frees_deleted_files {
+        if self.frees_deleted_files.is_some() {
             Box::pin(self.remove_all_deleted()).await.ok();
         }
         self.backend.make_room(self, attempt, revoked, is_first_try).await

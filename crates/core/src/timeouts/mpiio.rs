@@ -33,6 +33,12 @@ pub const HDF5_COMPANY_POLL: Duration = Duration::from_secs(2);
 /// How often that other open looks whether it has been noticed.
 pub const HDF5_FIRST_OPEN_POLL: Duration = Duration::from_millis(200);
 
+/// The pause between two looks at a signpost that does not stand for its file's newest checkpoint.
+pub const SIGNPOST_POLL: Duration = Duration::from_millis(200);
+
+/// For how long that may last if another open of the same job may be closing, and has yet to rewrite it.
+pub const OWN_SIGNPOST_PATIENCE: Duration = Duration::from_secs(30);
+
 /// The pause of an open that another has overtaken in saving an unfinished file apart.
 pub const INCOMPLETE_RETRY_PAUSE: Duration = Duration::from_millis(200);
 

@@ -70,8 +70,9 @@ impl Session {
         settings.location = settings.location.starting_at(dir);
         let (site, runtime, mut context) = crate::connect::connect(&settings.location)?;
         let store = StoreClient::new(&context.host, site.cluster.clone(), context.ledger.clone());
-        let store = store.freeing_deleted_files();
-        context.frees_deleted_files = true;
+        let shared_site = Arc::new(site.clone());
+        let store = store.freeing_deleted_files(shared_site.clone());
+        context.frees_deleted_files = Some(shared_site);
         // If the launcher names its run, other runs on this node have permits of their own.
         let launched = || Some(Settings::from_variables(&environment).ok()?.job);
         let run = environment("SHEAF_JOB").or_else(launched);

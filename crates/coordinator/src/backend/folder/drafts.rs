@@ -381,6 +381,9 @@ impl Drafts for InFolder {
         }
         let own = start.held.filter(|held| within_from(&held.root.dir).is_none());
         let flat = own.filter(|_| owner.format() == Format::Flat);
+        if flat.is_some() && start.flags.by_path {
+            self.check_path(owner.context, start.real).await?;
+        }
         if let Some(newest) = flat {
             self.folder.warn_if_changed(start.real, newest).await.ok();
         }
@@ -390,10 +393,6 @@ impl Drafts for InFolder {
         } else if flat.is_some() && start.flags.by_path {
             // Otherwise it would read other bytes than those at the path that it has given.
             owner.retrying(|| self.folder.check_is_own(start.real)).await?;
-        }
-        if let Some(newest) = flat {
-            // Not in the background, which nothing waits for when an MPI program ends.
-            self.folder.catch_up(start.real, newest).await;
         }
         let blank = KeptCheckpoint::blank(owner.id, Root::default());
         let start = DraftStart { blank: Some(&blank), ..start };
@@ -411,6 +410,11 @@ impl Drafts for InFolder {
         let joined = join.await;
         if joined.is_err() {
             self.end_unbegun(owner.id.run, start.job).await;
+        }
+        // Not sooner, since the job's other opens go by an empty path until the draft has begun. And not in
+        // the background, which nothing waits for when an MPI program ends.
+        if let Some(newest) = flat.filter(|_| joined.is_ok() || start.flags.cleared.is_none()) {
+            self.folder.catch_up(start.real, newest).await;
         }
         joined
     }
@@ -541,6 +545,10 @@ impl Drafts for InFolder {
         edits: Option<&Edits>,
     ) -> Result<u64, SheafError> {
         self.close(owner, file, draft, edits).await
+    }
+
+    async fn check_path(&self, context: &Context, file: &FileName) -> Result<bool, SheafError> {
+        retrying(context, || self.folder.check_path(file)).await
     }
 
     async fn marked_newest(

@@ -75,8 +75,9 @@ async fn commit_revision(
 /// Whether a draft may have to start as an empty image. An open that will find no file must not
 /// store one, since it would then need servers to learn that.
 async fn may_start_blank(context: &Context, start: &DraftStart<'_>) -> Result<bool, SheafError> {
-    if start.flags.truncate || start.held.is_some_and(|held| held.deleter().is_none()) {
-        return Ok(start.flags.truncate);
+    let may_empty = start.flags.truncate || start.flags.cleared.is_some();
+    if may_empty || start.held.is_some_and(|held| held.deleter().is_none()) {
+        return Ok(may_empty);
     }
     match start.job {
         Some(job) if !job.writes && !start.flags.create => {
