@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Rows 138 and 230. Random histories of saves and kills under SHEAF_FILES, between which the model or its script copies, moves and removes
 files. Every read, by MPI-IO, C or Fortran, must give what it gives without Sheaf, or be refused with a reason. A path that is empty may
-also give the last save that was made there. SEEDS=FIRST:END chooses other histories."""
+also give the last save that was made there. One to which nothing has been copied or moved must not be refused. SEEDS=FIRST:END chooses other histories."""
 import random
 import re
 from collections import Counter
@@ -18,10 +18,12 @@ REASON = r"is checkpoint \d|is no checkpoint's|ordinary file|has none of the|sto
 
 
 class History:
-    """`stages` has pairs of a kind and its words. `files` is what a plain file system has, and `saved` the last save of each name."""
+    """`stages` has pairs of a kind and its words. `files` is what a plain file system has, `saved` the last save of each name,
+    and `touched` the names that have been given another file."""
 
     def __init__(self, seed):
         self.dice, self.files, self.saved, self.letters = random.Random(seed), {}, {}, iter("abcdefghijklmnopqrstuvwxyz")
+        self.touched = set()
         self.stages, self.backup = [("job", [self.save("A/rst")] + [self.save() for _ in range(self.dice.randrange(4))])], None
         for _ in range(3):
             acts = [self.act() for _ in range(self.dice.choice([0, 1, 1, 2]))]
@@ -36,10 +38,10 @@ class History:
         name, letter = name or self.dice.choice(STORED), next(self.letters)
         verb = self.dice.choice(["save", "over"] if name in self.files else ["save", "short", "short", "new"])
         self.files[name] = self.saved[name] = letter * (4 if verb == "short" else 6)
-        return f"{verb},{name},{letter}", None
+        return f"{verb},{name},{letter}", name in self.touched
 
     def read(self, verb, name):
-        return f"{verb},{name}", (self.files.get(name), self.saved.get(name))
+        return f"{verb},{name}", (self.files.get(name), self.saved.get(name), name in self.touched)
 
     def pair(self):
         source = self.dice.choice(sorted(self.files))
@@ -58,6 +60,7 @@ class History:
         else:
             target = "A/previous" if source in STORED and roll < 0.95 else target
             self.files[target] = self.files.pop(source)
+            self.touched.add(target)
             step = f"rename,{source},{target}"
         return [(step, None)] + ([self.save(source)] if source in STORED and self.dice.random() < 0.8 else [])
 
@@ -65,12 +68,14 @@ class History:
         kind = self.dice.choice(["cp", "cp -a", "mv", "mv", "rm", "stage", "back up", "restore"])
         if kind == "restore" and self.backup:
             self.files |= self.backup
+            self.touched.add("A/rst")
             return "cp -a --remove-destination backup/. A/"
         if not self.files:
             return "true"
         source, target = self.pair()
         if kind == "stage" and "B/rst" in self.files:
             self.files["A/rst"] = self.files.pop("B/rst")
+            self.touched.add("A/rst")
             return "cp -a --remove-destination B/* A/ && rm -rf B/*"
         if kind in ("back up", "restore", "stage"):
             self.backup = {name: it for name, it in self.files.items() if name.startswith("A/")}
@@ -79,6 +84,7 @@ class History:
             del self.files[source]
             return f"rm -f {source}"
         self.files[target] = self.files.pop(source) if kind == "mv" else self.files[source]
+        self.touched.add(target)
         return f"rm -f {target} && {kind} {source} {target}"
 
 
@@ -94,11 +100,14 @@ def follow(seed, route):
             continue
         words = " ".join(step.removeprefix("open,") for step, _ in steps)
         printed = chain.job(words, FORTRAN if kind == "fortran" else PROGRAM, may_fail=True).split()
-        reads = [(step, *due) for step, due in steps if due]
+        reads = [(step, *due) for step, due in steps if isinstance(due, tuple)]
         has_failed = chain.status == 3 or (chain.status != 0) != ("crash" in words)
-        for (step, due, last), found in zip(reads, printed):
+        for (step, due, last, is_touched), found in zip(reads, printed):
             found, _, parts = found.replace("cold", "missing").partition(":")
-            if found == "refused" and re.search(REASON, chain.said):
+            # Only a flat file can be read without MPI-IO, or by another name.
+            needs_flat = step.startswith(("read", "open")) or step.endswith("previous")
+            may_be_refused = route != "flat" and needs_flat or not step.endswith("previous") and (is_touched or not due)
+            if found == "refused" and may_be_refused and re.search(REASON, chain.said):
                 yield "refused"
             elif found == (due or "missing"):
                 yield "right"
@@ -109,7 +118,8 @@ def follow(seed, route):
             if due and parts and int(parts) != len(due):
                 yield f"WRONG: {route}, seed {seed}: {step} has {parts} parts for {due}"
         if has_failed:
-            yield "refused" if re.search(REASON, chain.said) else f"WRONG: {route}, seed {seed}: `{words}` fails: {chain.said[-300:]!r}"
+            is_excused = any(due is True for _, due in steps) and re.search(REASON, chain.said)
+            yield "refused" if is_excused else f"WRONG: {route}, seed {seed}: `{words}` fails: {chain.said[-300:]!r}"
             return
         require(len(printed) == len(reads), f"{route}, seed {seed}: `{words}` has printed {printed}")
 
@@ -120,6 +130,4 @@ with Cluster(servers=4, aggregators=1) as cluster, ThreadPoolExecutor(4) as thre
     counts = {route: Counter(word for words in runs_of[route] for word in words) for route in ROUTES}
 require(set(counts["plain"]) == {"right"}, f"it goes wrong without Sheaf: {counts['plain']}")
 wrong = [word for route in ROUTES for word in counts[route] if word.startswith("WRONG")]
-# To refuse everything would be no way to pass.
-wrong += [f"{route} refuses most reads" for route in ROUTES if counts[route]["right"] < counts[route]["refused"]]
 verdict(not wrong, f"{len(wrong)} wrong: " + "; ".join(wrong[:6]) if wrong else str({route: dict(counts[route]) for route in ROUTES}))
