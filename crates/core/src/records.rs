@@ -100,6 +100,8 @@ pub struct Run {
     pub decided_at: u64,
     /// The latest call whose lease lapsed without losing the run. See [`Self::note_lapse`].
     pub lapsed_in: Option<Call>,
+    /// The ends of the [polls](crate::tree::Poll) that a rank could still ask about.
+    pub polls: std::collections::BTreeMap<u64, crate::tree::PollEnd>,
 }
 
 impl Run {
@@ -112,6 +114,7 @@ impl Run {
             ended_by_coordinator: false,
             decided_at: 0,
             lapsed_in: None,
+            polls: Default::default(),
         }
     }
 
@@ -441,6 +444,22 @@ impl File {
         self.policy = Some(FilePolicy { format: Format::Segments, keep });
     }
 
+    /// Fails unless the newest checkpoint is still the `base` of a save of this `number`.
+    pub fn check_base(
+        &self,
+        name: &FileName,
+        base: Option<AttemptId>,
+        number: Checkpoint,
+    ) -> Result<(), SheafError> {
+        if self.checkpoints.last().map(|newest| newest.attempt) == base {
+            return Ok(());
+        }
+        Err(Status::Conflict.because(format!(
+            "another job committed to {name}, or `sheaf rm` changed it, while checkpoint {number} \
+             was written"
+        )))
+    }
+
     /// Adds `new` if the newest checkpoint is still `base`, and keeps the last `keep`. After an
     /// error the record must be discarded. `stored_size` measures it as the catalog stores it.
     pub fn commit(
@@ -451,13 +470,7 @@ impl File {
         keep: u32,
         stored_size: fn(&Self) -> usize,
     ) -> Result<(), SheafError> {
-        if self.checkpoints.last().map(|newest| newest.attempt) != base {
-            return Err(Status::Conflict.because(format!(
-                "another job committed to {name}, or `sheaf rm` changed it, while checkpoint {} \
-                 was written",
-                new.number
-            )));
-        }
+        self.check_base(name, base, new.number)?;
         if name.draft_owner().is_some() {
             // A revision may be a copy of a pinned checkpoint's record.
             self.checkpoints.iter_mut().chain([&mut new]).for_each(|revision| revision.pin = None);
