@@ -54,6 +54,59 @@ bool may_be_profiler(void *place) {
     return false;
 }
 
+/* The linker marks the ends of this library's code. */
+extern const char __ehdr_start[] __attribute__((visibility("hidden")));
+extern const char __etext[] __attribute__((visibility("hidden")));
+
+static bool is_own_code(uintptr_t place) {
+    return place >= (uintptr_t)__ehdr_start && place < (uintptr_t)__etext;
+}
+
+/* The code of the libraries that were loaded before this one. To ask the loader in each call would take its lock. */
+static struct { uintptr_t start, length; } profilers[64];
+static size_t profiler_count;
+
+static int note_profiler(struct dl_phdr_info *object, size_t size __attribute__((unused)), void *is_past_program) {
+    for (const ElfW(Phdr) *segment = object->dlpi_phdr; segment < object->dlpi_phdr + object->dlpi_phnum; segment++) {
+        if (segment->p_type != PT_LOAD || !(segment->p_flags & PF_X)) continue;
+        uintptr_t start = object->dlpi_addr + segment->p_vaddr;
+        if (is_own_code(start) || profiler_count == sizeof profilers / sizeof *profilers) return true;
+        if (*(bool *)is_past_program) profilers[profiler_count++] = (__typeof__(*profilers)){start, segment->p_memsz};
+    }
+    *(bool *)is_past_program = true;
+    return false;
+}
+
+__attribute__((constructor)) static void note_profilers(void) {
+    dl_iterate_phdr(note_profiler, &(bool){false});
+}
+
+static bool is_profilers_code(uintptr_t place) {
+    for (size_t i = 0; i < profiler_count; i++)
+        if (place - profilers[i].start < profilers[i].length) return true;
+    return false;
+}
+
+struct passage {
+    bool is_in_profiler, is_own;
+};
+
+static _Unwind_Reason_Code pass_profilers(struct _Unwind_Context *frame, void *state) {
+    struct passage *passage = state;
+    bool is_profilers = is_profilers_code(_Unwind_GetIP(frame));
+    passage->is_in_profiler |= is_profilers;
+    if (is_profilers || !passage->is_in_profiler) return _URC_NO_REASON;
+    passage->is_own = is_own_code(_Unwind_GetIP(frame));
+    return _URC_END_OF_STACK;
+}
+
+bool is_own_call(const void *caller) {
+    if (!is_profilers_code((uintptr_t)caller)) return is_own_code((uintptr_t)caller);
+    struct passage passage = {false, false};
+    _Unwind_Backtrace(pass_profilers, &passage);
+    return passage.is_own;
+}
+
 /* Where `name` is in a program or library that has this `image`, by its table of this `kind`, or zero. */
 static uintptr_t find_in_symbols(const char *image, size_t size, ElfW(Word) kind, const char *name) {
     const ElfW(Ehdr) *header = (const void *)image;

@@ -18,10 +18,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-/* The linker marks the ends of this library's code. */
-extern const char __ehdr_start[] __attribute__((visibility("hidden")));
-extern const char __etext[] __attribute__((visibility("hidden")));
-
 /* As in crates/fs/src/signpost.rs. */
 static const char SIGNPOST_HEADING[] = "Sheaf keeps this file.";
 enum { SIGNPOST_UNIT = 509, LONGEST_SIGNPOST = 16 << 10 };
@@ -35,16 +31,13 @@ static _Thread_local struct {
     bool may_restart, is_refused;
 } native;
 
-static bool is_own(const void *caller) {
-    return (const char *)caller >= __ehdr_start && (const char *)caller < __etext;
-}
-
 static bool is_watched(const char *path, const void *caller) {
-    if (is_asking || is_own(caller) || !path || !path[0] || sheaf_name(path)) return false;
+    if (is_asking || !path || !path[0] || sheaf_name(path)) return false;
     if (!getenv("SHEAF_FILES") && !getenv("SHEAF_PATHS") && !getenv("SHEAF_STORE")) return false;
     /* A forked child has none of the threads that ask the store. */
     if (rank_process && rank_process != getpid()) return false;
-    return strncmp(path, "/sys/", 5) != 0 && (strncmp(path, "/proc/", 6) != 0 || strncmp(path, "/proc/self/fd/", 14) == 0);
+    bool is_of_kernel = strncmp(path, "/sys/", 5) == 0 || strncmp(path, "/proc/", 6) == 0;
+    return (!is_of_kernel || strncmp(path, "/proc/self/fd/", 14) == 0) && !is_own_call(caller);
 }
 
 /* A path that leads to the same from any directory. It lasts until the thread's next look. */

@@ -405,6 +405,8 @@ void *find_caller(void *caller, bool is_wanted(void *place));
 bool is_same_object(const void *place, const void *other);
 /* Whether `place` is in a library that was loaded before this one. */
 bool may_be_profiler(void *place);
+/* Whether this library has made the call that returns to `caller`, perhaps through profilers. */
+bool is_own_call(const void *caller);
 /* A program does not export the symbols of a static library, but lists them unless it has been stripped. */
 void *find_in_program(const char *name);
 /* A symbol of the program or library at `place`, or null. */
