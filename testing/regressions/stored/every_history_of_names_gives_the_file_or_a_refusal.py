@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Rows 138 and 230. Random histories of saves and kills under SHEAF_FILES, between which the model or its script copies, moves and removes
 files. Every read, by MPI-IO, C or Fortran, must give what it gives without Sheaf, or be refused with a reason. A path that is empty may
-also give the last save that was made there. One to which nothing has been copied or moved must not be refused. SEEDS=FIRST:END chooses other histories."""
+also give the last save that was made there. One to which nothing has been copied or moved must not be refused.
+SEEDS=FIRST:END chooses other histories."""
 import random
 import re
 from collections import Counter
