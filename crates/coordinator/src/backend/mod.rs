@@ -3,6 +3,7 @@
 //! A [`Backend`] covers a checkpoint's whole life. Planning, dispatching, retrying and the tree are
 //! above it, and never ask which one they have. `testing/e2e/backends.rs` is the suite that all pass.
 
+mod changes;
 mod drafts;
 mod folder;
 mod readers;
@@ -18,10 +19,12 @@ use sheaf_core::arrays::Contents;
 use sheaf_core::expiry::Pin;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::records::{File, KeptCheckpoint, Purpose, RunOutcomes};
+use sheaf_core::tree::PollEnd;
 use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, Outcome, RunId, SheafError};
 use sheaf_folder::Folder;
 use sheaf_net::Host;
 
+pub use self::changes::{Changes, JobChange};
 pub use self::drafts::Drafts;
 pub(crate) use self::folder::InFolder;
 pub use self::readers::Readers;
@@ -55,7 +58,7 @@ pub type Progress<'a> = &'a mut (dyn FnMut(u64, u64) + Send);
 ///
 /// A method that gives no error waits until it has an answer, and logs why.
 #[async_trait]
-pub trait Backend: Drafts + Readers {
+pub trait Backend: Changes + Drafts + Readers {
     /// Records a run whose ranks need no help in finding each other. This tries once. The run
     /// `is_alone` if it has only this process.
     async fn start_run(
@@ -150,8 +153,8 @@ pub trait Backend: Drafts + Readers {
         outcome: Outcome,
     ) -> Outcome;
 
-    /// Notes that this process enters the call `id`, which saves the file that is spelt as `given`.
-    fn note_save(&self, _id: AttemptId, _given: &FileName) {}
+    /// Notes that this process enters the call `id`, which saves checkpoint `number` of the file that is spelt as `given`.
+    fn note_save(&self, _id: AttemptId, _given: &FileName, _number: Checkpoint) {}
 
     /// Declares a run lost, and learns what had become of its calls up to `id` by then.
     async fn give_up(
@@ -171,6 +174,15 @@ pub trait Backend: Drafts + Readers {
         known: &RunOutcomes,
         reason: &str,
     ) -> RunOutcomes;
+
+    /// Gives a `poll` of `run` the end that is `proposed`, unless it has one, and returns the one that it has.
+    async fn end_poll(
+        &self,
+        context: &Context,
+        run: RunId,
+        poll: u64,
+        proposed: PollEnd,
+    ) -> PollEnd;
 
     /// Why a run is lost, if someone has said so. This is only a hint, and tries once.
     async fn peek_loss(&self, context: &Context, run: RunId) -> Result<Option<String>, SheafError>;

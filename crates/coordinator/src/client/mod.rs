@@ -31,6 +31,7 @@ pub use draft::{Departure, Draft};
 pub use draft_access::{DraftAccess, DraftChange, DraftTicket};
 pub use draft_segment::DraftSegment;
 pub use enrolment::Enrolment;
+pub(crate) use exposed_writes::require_no_exposed_writes;
 pub use folder_hold::FolderHold;
 pub use history::Recorder;
 pub use open_checkpoint::{HoldTicket, OpenCheckpoint};
@@ -85,8 +86,8 @@ impl StoreClient {
 
     /// As this one, but its writes take the room of files that MPI-IO has deleted, if they need it.
     #[must_use]
-    pub fn freeing_deleted_files(self) -> Self {
-        Self::within(Context { frees_deleted_files: true, ..self.context })
+    pub fn freeing_deleted_files(self, site: Arc<sheaf_net::os::Site>) -> Self {
+        Self::within(Context { frees_deleted_files: Some(site), ..self.context })
     }
 
     /// This client if any of its aggregators answers, and otherwise one that has the servers rebuild.
