@@ -159,8 +159,9 @@ int sheaf_save(sheaf_job *job, const char *file, uint64_t checkpoint, const shea
 /* Loads blocks of arrays by name, as sheaf_read_all does pieces, however they were split before.
  *
  * Ranks may ask for different arrays, and for the same cells. If a name, type, order or shape is
- * not that of the checkpoint, all get SHEAF_INVALID and no memory is touched. If the newest expires
- * during the load, the next is loaded. If that does not fit, or there is none, all get SHEAF_EXPIRED. */
+ * not that of the checkpoint, or two of a rank's blocks share the memory of a cell, all get
+ * SHEAF_INVALID and no memory is touched. If the newest expires during the load, the next is loaded.
+ * If that does not fit, or there is none, all get SHEAF_EXPIRED. */
 int sheaf_load(sheaf_job *job, const char *file, uint64_t *checkpoint, const sheaf_array *arrays,
                size_t count);
 

@@ -44,7 +44,8 @@ Testers got six wrong states from a resume that succeeded. The worst came of ran
 | an attribute for each rank, which says which keys it had | every rank's list would then differ, so each save of any job would send them all whole |
 | an array with a cell for each rank | the layout is needed before any cell is read, and earlier checkpoints have none |
 | take a list unless it is a subset of another | a rank that has exchanged one key for another still gets its neighbour's |
-| **take a list only if the state names a tensor that each other list lacks** | chosen. A pipeline's stages do. The program has then asked for that tensor by name |
+| also take the keys of all ranks, if the state has those | built first, so that earlier checkpoints would load. A rank that had dropped a key got it back. It now takes a `PerRank` to ask for that |
+| **take a list only if it and each other list both have a tensor that the other lacks** | chosen. A pipeline's stages do. The program has then asked for its tensors by name |
 
 An object's `load_state_dict` may convert or ignore what it is given, and no flag says which. So the object is asked for its state again.
 Only the bits of real numbers are compared, since a data loader's generator may move on at once.

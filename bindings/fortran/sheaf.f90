@@ -111,8 +111,8 @@ module sheaf
   type :: loan
     ! In Fortran's order. The length of a text is its first axis.
     type(sheaf_array) :: array
-    ! The bytes of a cell in memory.
-    integer(c_size_t) :: width = 0
+    ! The bytes of a cell in memory, and of all.
+    integer(c_size_t) :: width = 0, bytes = 0
     ! With a map, how many cells it has in memory. `array` does not show that.
     integer(c_size_t) :: mapped_cells = 0
     logical :: has_dimensions = .false.
@@ -411,6 +411,17 @@ module sheaf
     integer(c_size_t) function strlen(text) bind(c)
       import
       type(c_ptr), value :: text
+    end function
+
+    integer(c_int) function getpagesize() bind(c)
+      import
+    end function
+
+    integer(c_int) function msync(page, bytes, flags) bind(c)
+      import
+      integer(c_intptr_t), value :: page
+      integer(c_size_t), value :: bytes
+      integer(c_int), value :: flags
     end function
 
     subroutine copy_descriptor(words, data, bytes) bind(c, name="memcpy")
@@ -1153,7 +1164,10 @@ contains
     procedure(adding), optional :: add_fields
     type(loan), intent(in), optional :: lent(:)
     type(variable), pointer :: listed
-    integer :: at, ignored
+    integer :: at, entered, freed
+    ! This comes before anything is allocated, which might take the freed memory.
+    freed = 0
+    if (present(lent)) freed = first_freed(lent)
     calls_so_far = calls_so_far + 1
     this%number = calls_so_far
     this%job = job%handle
@@ -1168,7 +1182,9 @@ contains
     if (present(lent)) then
       call make_room(this%layout, size(lent))
       do at = 1, size(lent)
-        call enter(this%layout, lent(at), LENT_TO_CALL, layout%c_order, ignored)
+        call enter(this%layout, lent(at), LENT_TO_CALL, layout%c_order, entered)
+        if (at == freed) call refuse(this%layout%variables(entered), "has been freed, as a function's " // &
+          "result is; assign it to a variable first")
       end do
     end if
 
@@ -1183,6 +1199,47 @@ contains
     call refuse_sharing(this%layout, is_load=run == MEASURING)
     if (run == MEASURING .and. has_copies(this)) call c_deliver_by(job%handle, c_funloc(deliver), c_loc(this))
   end subroutine
+
+  ! The first of the loans whose memory proves to have been freed, or 0. gfortran lets a function's
+  ! result be lent, and frees it at once. A large one is then unmapped, and a small one is handed out next.
+  recursive integer function first_freed(lent) result(at)
+    type(loan), intent(in) :: lent(:)
+    integer(c_intptr_t), target :: first
+    do at = 1, size(lent)
+      first = address(lent(at)%array%data)
+      if (first == 0 .or. lent(at)%refusal /= "") cycle
+      if (.not. is_mapped_memory(first)) then
+        ! A sandbox may refuse the question, and a GPU's memory is refused for what it is.
+        if (is_mapped_memory(address(c_loc(first))) .and. c_reach(cells(first=first, width=1)) /= 0) return
+      end if
+      ! glibc hands out up to seven small blocks that it has kept aside, before the one that was freed last.
+      if (is_handed_out(first, lent(at)%bytes, tries=merge(8, 1, lent(at)%bytes <= 1024))) return
+    end do
+    at = 0
+  end function
+
+  ! Whether one of so many new allocations overlaps these `bytes`.
+  recursive logical function is_handed_out(first, bytes, tries) result(overlaps)
+    integer(c_intptr_t), intent(in) :: first
+    integer(c_size_t), intent(in) :: bytes
+    integer, intent(in) :: tries
+    ! glibc maps anything larger, and to free that would change how it treats the model's arrays.
+    integer(c_size_t), parameter :: LARGEST = 131000
+    integer(c_int8_t), allocatable, target :: probe(:)
+    integer :: failure
+    overlaps = .false.
+    allocate(probe(min(bytes, LARGEST)), stat=failure)
+    if (failure /= 0) return
+    overlaps = address(c_loc(probe)) < first + bytes .and. first < address(c_loc(probe)) + min(bytes, LARGEST)
+    if (.not. overlaps .and. tries > 1) overlaps = is_handed_out(first, bytes, tries - 1)
+  end function
+
+  logical function is_mapped_memory(place)
+    integer(c_intptr_t), intent(in) :: place
+    ! With this flag, msync does nothing else.
+    integer(c_int), parameter :: MS_ASYNC = 1
+    is_mapped_memory = msync(place - modulo(place, int(getpagesize(), c_intptr_t)), 1_c_size_t, MS_ASYNC) == 0
+  end function
 
   logical function has_copies(this)
     type(array_call), intent(in) :: this
@@ -1644,6 +1701,7 @@ contains
     call locate(data, found, has_no_gaps)
     lent%refusal = ""
     lent%width = found%width
+    lent%bytes = packed_bytes(found)
     lent%array%axes = int(found%axes, c_int)
     lent%array%count = found%extents(:MAX_AXES)
     ! An assumed size, as of t(nx, *), is the extent -1. gfortran makes it the upper bound -1 instead, so

@@ -262,6 +262,14 @@ class Saving(Ranks):
         other = init_device_mesh("cpu", (2, SIZE // 2), mesh_dim_names=("stage", "dp"))
         self.save_is_refused("replicas", {stage: spread(noise((5, 2)), other["dp"], Shard(0))})
 
+    def test_keys_that_only_some_ranks_had_load_only_if_all_are_asked_for(self):
+        saved = {"log": {"epoch": 3} | ({"best": 0.5} if RANK == 0 else {})}
+        for log in {}, {"epoch": 0}, {"epoch": 0, "best": 9}, PerRank({"epoch": 0}):
+            self.load_is_refused("different keys", saved, {"log": log})
+        log = PerRank({"epoch": 0, "best": 9})
+        load_into(job, "other", {"log": log})
+        self.assertEqual(log.value, {"epoch": 3, "best": 0.5})
+
     def test_ranks_that_differ_where_they_should_not_are_refused(self):
         self.save_is_refused("different values for generator", {"generator": torch.Generator().manual_seed(RANK)})
         self.save_is_refused("disagree.*log/loss", {"log": {"loss": RANK / 2}})

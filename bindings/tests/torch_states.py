@@ -154,8 +154,6 @@ class States:
         pairs = {"epoch": self.plain(depth, salt), "seen": self.tensor(depth, salt), "best": self.plain(depth, salt)}
         choices = [[], ["epoch"], ["seen"], ["best"], ["epoch", "seen"], ["epoch", "best"], ["epoch", "seen", "best"]]
         fresh, odd, odd_rank = self.draw.choice(choices), self.draw.choice(choices), self.draw.randrange(self.size)
-        # To ask for a tensor is to load it by its name, and to ask for all ranks' keys is to load all.
-        odd = [*dict.fromkeys([*odd, *fresh])] if "seen" in fresh or set(odd) < set(fresh) else odd
         saved = odd if self.rank == odd_rank else fresh
         return {key: pairs[key][0] for key in fresh}, {key: pairs[key][1] for key in saved}
 

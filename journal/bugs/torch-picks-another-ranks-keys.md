@@ -6,7 +6,7 @@
 
 **Cause.** Where ranks saved different keys, the load took the list that the fresh dictionary had, which was the idle rank's.
 
-**Fix.** Such a dictionary loads only if it shows its stage by a tensor that each other list lacks, or asks for the keys of all ranks ([why](../pytorch.md#loading-without-guesses)).
+**Fix.** Such a dictionary loads only if it shows its stage by tensors, or is wrapped in `PerRank` and asks for the keys of all ranks ([why](../pytorch.md#loading-without-guesses)).
 
 **Test.** `bindings/tests/torch_states.py`, and `interfaces/torch_resume_drops_the_optimizers_state`.
 

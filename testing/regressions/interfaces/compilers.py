@@ -5,7 +5,7 @@ from pathlib import Path
 
 import numpy as np
 from common import HERE
-from kit import OK, RELEASE, SCRATCH, Folder, attempt, require, run
+from kit import INVALID, OK, RELEASE, SCRATCH, Folder, attempt, require, run
 
 HEAPS = {
     "glibc": {},
@@ -57,3 +57,14 @@ def wrong_restarts(compiler, heaps):
 def holds_its_cells(folder, count):
     require(folder.sheaf("export", f"sea{count}", SCRATCH / "out").returncode == 0, "the export failed")
     return np.array_equal(np.fromfile(SCRATCH / "out"), np.r_[-np.arange(1, count + 1), np.arange(1, count + 1)])
+
+
+def accepted_results(heaps, sizes):
+    """The sizes and heaps with which freed_result.f90 is not refused its first save, or is refused its second."""
+    model, wrong = build("gfortran", HERE / "freed_result.f90"), []
+    for heap in heaps:
+        for cells in sizes:
+            done = attempt(model, cells, **Folder().env, **HEAPS[heap])
+            if done.stdout.split() != [str(INVALID), str(OK)]:
+                wrong.append(f"{cells} cells with {heap}: {' '.join(done.stdout.split()) or done.returncode}")
+    return wrong

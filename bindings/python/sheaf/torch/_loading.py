@@ -1,9 +1,10 @@
 """Matching a state with a checkpoint. Nothing in the state changes until all of it has matched and the cells have come."""
 
 import copy
+import itertools
 import json
 from collections import defaultdict
-from collections.abc import Callable, Mapping, MutableMapping
+from collections.abc import Callable, Iterable, Mapping, MutableMapping
 from dataclasses import dataclass, replace
 from typing import Any, TypeAlias
 
@@ -32,6 +33,8 @@ class Leeway:
     may_lose: bool = False
     # An earlier checkpoint may leave it alone, so a try at this one must not touch it.
     waits: bool = False
+    # It has been wrapped in a PerRank since it was saved, and so may ask for the keys of all ranks.
+    takes_all_keys: bool = False
 
 
 class Loader:
@@ -70,6 +73,8 @@ class Loader:
         kind, detail, *_ = json.loads(self.found.attrs[name])
         if kind == "ranks" and (isinstance(given, PerRank) or given is None):
             return self._per_rank(name, given or PerRank(None), detail, leeway)
+        if kind == "dict" and isinstance(given, PerRank):
+            return self._set_value(name, given, self._part(name, given.value, replace(leeway, takes_all_keys=True)), is_loaded=True)
         if kind in ("tensor", "dtensor", "ndarray") and given is None:
             if not leeway.may_gain:
                 raise ValueError(f"checkpoint {self.found.number} has the tensor {name}, but its state has none to fill")
@@ -119,7 +124,7 @@ class Loader:
         into = DICTIONARIES[kind]() if given is None else given
         is_empty = given is not None and not given
         leeway = replace(leeway, may_gain=leeway.may_gain or is_empty, may_lose=leeway.may_lose or name in self.optimizer_states)
-        keys = self._keys(name, into)
+        keys = self._keys(name, into, leeway)
         for key in into.keys() - set(keys):
             if not leeway.may_lose and _must_be_filled(into[key]):
                 raise ValueError(f"it asks for {name_of(name, key)}, which checkpoint {self.found.number} does not have")
@@ -137,21 +142,36 @@ class Loader:
 
         return restore
 
-    def _keys(self, name: str, given: Mapping[Any, Any]) -> list[Any]:
+    def _keys(self, name: str, given: Mapping[Any, Any], leeway: Leeway) -> list[Any]:
         """The keys to load. If ranks saved different ones, the checkpoint does not say which were this rank's."""
-        lists = [[decode(key) for key in json.loads(keys)] for keys in self.keys[name]]
+        lists = self._lists_of_keys(name)
         own, saved = set(given), [set(keys) for keys in lists]
         if all(keys == saved[0] for keys in saved):
             return list(given) if list(given) in lists else lists[0]
-        # A stage of a pipeline shows which it is by tensors that no other had. Plain values come and go.
+        # Any two stages of a pipeline each have a tensor that the other lacks. Plain values come and go.
         tensors = {key for key, item in given.items() if _must_be_filled(item)}
-        is_a_stage = own in saved and all(keys == own or tensors - keys for keys in saved)
-        if is_a_stage or own == set().union(*saved):
+        others = [keys for keys in saved if keys != own]
+        is_a_stage = own in saved and all(tensors - keys and self._has_tensors(name, keys - own) for keys in others)
+        if is_a_stage or (leeway.takes_all_keys and own == set().union(*saved)):
             return list(given)
         raise ValueError(
             f"the ranks that saved {name} had different keys in it, and its {list(given)[:8]} do not show which were this rank's. "
-            "Wrap such a part in PerRank, or give it a name of its own on each rank. To load this one, ask for the keys of all ranks"
+            "Wrap such a part in PerRank. To load this checkpoint, give it the keys of all ranks too"
         )
+
+    def _lists_of_keys(self, name: str) -> list[list[Any]]:
+        return [[decode(key) for key in json.loads(keys)] for keys in self.keys[name]]
+
+    def _has_tensors(self, name: str, keys: Iterable[Any]) -> bool:
+        """Whether the checkpoint has any among these items of `name`."""
+        for part in (name_of(name, key) for key in keys):
+            kind, detail, *_ = json.loads(self.found.attrs[part])
+            if kind in ("tensor", "dtensor", "ndarray", "ranks"):
+                return True
+            inner = range(detail) if kind in SEQUENCES else itertools.chain(*self._lists_of_keys(part))
+            if self._has_tensors(part, inner):
+                return True
+        return False
 
     def _sequence(self, name: str, given: Any, kind: str, length: int, leeway: Leeway) -> Restore:
         leeway = replace(leeway, may_gain=leeway.may_gain or (given is not None and not given))
@@ -176,7 +196,9 @@ class Loader:
             )
         leeway = replace(leeway, may_gain=leeway.may_gain or given.value is None, waits=leeway.waits or given.optional)
         value = self._part(name_of(name, self.job.rank), given.value, leeway) if is_loaded else lambda: given.value
+        return self._set_value(name, given, value, is_loaded)
 
+    def _set_value(self, name: str, given: PerRank, value: Restore, is_loaded: bool) -> Restore:
         def restore() -> PerRank:
             restored = value()
             self.filled.claim(name, given, restored)
@@ -189,7 +211,8 @@ class Loader:
         if isinstance(holder, torch.optim.Optimizer):
             self.optimizer_states.add(states := name_of(name, "state"))
             self.parameters |= {name_of(states, index): parameter for index, parameter in parameters_of(holder).items()}
-        state = self._part(name, detached(state_of(holder)), Leeway(may_gain=not isinstance(holder, torch.nn.Module), waits=leeway.waits))
+        leeway = replace(leeway, may_gain=not isinstance(holder, torch.nn.Module), may_lose=False)
+        state = self._part(name, detached(state_of(holder)), leeway)
 
         def restore() -> Any:
             loaded = state()
