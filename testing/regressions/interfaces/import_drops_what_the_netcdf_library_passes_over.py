@@ -20,7 +20,8 @@ UNFIT = {
     "t:NAME": "t.attrs['NAME'] = 'heat'",
     "mask": "file['mask'] = np.ones(4, bool)",
     "long": SCALE + "file.create_dataset('long', data=np.arange(5.0)).dims[0].attach_scale(x)",
-    "view": "at = h5py.VirtualLayout((4,), 'f8'); at[:] = h5py.VirtualSource('gone.h5', 'a', (4,)); file.create_virtual_dataset('view', at)",
+    "view": "at = h5py.VirtualLayout((4,), 'f8'); at[:] = h5py.VirtualSource('gone.h5', 'a', (4,)); "
+            "file.create_virtual_dataset('view', at)",
     "packed": "file.create_dataset('packed', data=np.arange(400.0), compression='lzf')",
 }
 CHUNKED = {

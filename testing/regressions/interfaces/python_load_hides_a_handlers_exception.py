@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-"""Row 125, and docs/python.md: a handler's exception comes out of the call on its own rank. A model's handler raises an ordinary exception of
-its own while rank 0 waits in a load for a slower rank. That rank got Invalid in its place. The ranks must stay in step, too."""
+"""Row 125, and docs/python.md: a handler's exception comes out of the call on its own rank. A model's handler raises an ordinary
+exception of its own while rank 0 waits in a load for a slower rank. That rank got Invalid in its place. The ranks must stay in step,
+too."""
 import os
 import signal
 import subprocess

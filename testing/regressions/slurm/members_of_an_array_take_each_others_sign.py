@@ -57,4 +57,5 @@ require(eventually(lambda: has_settled("01234"), 60), f"the members are {states(
 run("sbatch", *options, "--nodes=3", "--exclusive", "--partition=urgent", "--wrap=sleep 60")
 require(eventually(lambda: has_settled("5"), 90), "the last member was not preempted")
 found = states()
-verdict(found == {"0": "goes on", "1": "goes on", "2": "COMPLETED", "3": "FAILED", "4": "CANCELLED", "5": "goes on"}, f"the members are {found}")
+verdict(found == {"0": "goes on", "1": "goes on", "2": "COMPLETED", "3": "FAILED", "4": "CANCELLED", "5": "goes on"},
+        f"the members are {found}")
