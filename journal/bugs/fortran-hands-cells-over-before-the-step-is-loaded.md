@@ -10,4 +10,4 @@
 
 **Test.** `interfaces/fortran_add_fields_is_handed_cells_before_the_step_is_loaded`, and `chosen_levels` in `bindings/tests/copies.f90`.
 
-**Cost.** A rank that has copies reads its lent arrays twice more from memory in a load.
+**Cost.** A rank that has copies reads its lent arrays twice more from memory in a load. For 512 MB from a folder in memory, on a busy machine, that took the load from 0.14 to 0.18 s of processor time to 0.32 to 0.37, in three rounds.
