@@ -33,6 +33,12 @@ impl Ancestry {
             && !self.0.iter().any(has_it)
     }
 
+    /// Whether `generation` is before all that are remembered, and some have been dropped. Nothing then shows
+    /// that the log has come through it.
+    pub fn has_forgotten(&self, generation: u64) -> bool {
+        self.0.len() == KEPT_GENERATIONS && generation < self.0[0].0
+    }
+
     /// The earliest of these generations that has the change with this `index`.
     pub fn generation_with(&self, index: u64) -> Option<u64> {
         self.0.iter().find(|(_, end)| index <= *end).map(|(generation, _)| *generation)

@@ -18,12 +18,15 @@ from kit import OK, RELEASE, Cluster, Job, attempt, deal, layout, require, run, 
 LOAD = layout(deal(4096, 4096, 1), 4096)
 # Each makes two changes, and the catalog's log is trimmed once it has 512.
 SAVES = 1 if CONTROL else 300
+RESTARTS = globals().get("RESTARTS", 0)
 
 
 def drill(backup):
     # Generations of the catalog are dated in whole seconds.
     time.sleep(2)
     try:
+        for _ in range(RESTARTS):
+            run(RELEASE / "sheaf", "up", backup), run(RELEASE / "sheaf", "down", backup)
         run(RELEASE / "sheaf", "up", backup)
         with Job(ClusterFile(backup / "cluster.toml"), 1, 1) as job:
             for number in range(1, SAVES + 1):

@@ -62,7 +62,8 @@ impl Ledger {
         };
         let head = found.head()?;
         let is_verified = head.verified == Some(incarnation);
-        let agrees = |at| if is_verified { found.continues(at) } else { found.includes(at) };
+        let agrees =
+            |at| if is_verified { found.continues(at) } else { found.is_known_to_include(at) };
         positions.iter().try_fold(head.outdated.is_none(), |so_far, at| Ok(so_far && agrees(*at)?))
     }
 

@@ -181,6 +181,14 @@ impl Transaction {
         Ok(self.head()?.includes(position, self.get(&Key::log(position.index))?.as_ref()))
     }
 
+    /// As [`Self::includes`], but not if the catalog has gone too far to tell. A copy that is so old does not
+    /// accuse the catalog, and must not vouch for it either.
+    pub fn is_known_to_include(&self, position: LogPosition) -> Result<bool, CatalogError> {
+        let is_too_old = self.head()?.ancestry.has_forgotten(position.generation);
+        let is_in_log = self.get(&Key::log(position.index))?.is_some();
+        Ok((position.index == 0 || is_in_log || !is_too_old) && self.includes(position)?)
+    }
+
     /// Whether the catalog is in the generation of `position`, and includes it. The log's entry at
     /// `position` must have been read.
     pub fn has_passed(&self, position: LogPosition) -> Result<bool, CatalogError> {

@@ -157,7 +157,7 @@ fn verify_by(
     let (mut agreeing, mut caught_up) = (BTreeMap::new(), BTreeSet::new());
     let mut has_objection = false;
     for (&server, &CopyPosition { position, has_caught_up, .. }) in answers {
-        agreeing.extend(transaction.includes(position)?.then_some((server, position)));
+        agreeing.extend(transaction.is_known_to_include(position)?.then_some((server, position)));
         caught_up.extend(has_caught_up.then_some(server));
         has_objection |= !transaction.continues(position)?;
     }

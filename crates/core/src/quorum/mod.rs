@@ -277,7 +277,9 @@ impl Quorums {
             // A recovery that was acted on has already chosen among the earlier generations.
             let is_settled = may_be_durable(&|other| other.generation >= history.generation);
             let lacks = |(change, (generation, _)): &(&_, &(u64, _))| {
-                !(history.may_include(**change) || is_settled && *generation < history.generation)
+                let is_too_old = history.ancestry.has_forgotten(*generation);
+                let has_it = history.may_include(**change) && !is_too_old;
+                !(has_it || is_settled && *generation < history.generation)
             };
             changes.iter().find(lacks).map(|(_, (_, holder))| *holder)
         };
