@@ -168,8 +168,9 @@ impl<'a> RetryPolicy<'a> {
                 if !self.state().sends_no_probes {
                     servers.probe_all();
                 }
-                let supply = servers.supply();
-                let supply = if self.state().only_reads { supply.for_reading() } else { supply };
+                let only_reads = self.state().only_reads;
+                let supply =
+                    if only_reads { servers.supply_for_reading() } else { servers.supply() };
                 self.state().clock.observe(supply);
                 tracing::debug!(?supply, "the attempt is held up");
             }

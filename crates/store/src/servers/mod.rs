@@ -147,6 +147,20 @@ impl Servers {
 
     /// What is left of the servers, by their latest answers.
     pub fn supply(&self) -> Supply {
+        let is_cut_off = |id| self.peers[&id].reports_no_catalog();
+        // If no server is in touch, it is the catalog that is away, and a call waits for that.
+        let is_any_in_touch =
+            self.cluster.in_service().any(|it| !self.is_out(it.id) && !is_cut_off(it.id));
+        self.supply_without(|id| is_any_in_touch && is_cut_off(id))
+    }
+
+    /// As [`Self::supply`], for an attempt that only reads. A server needs no catalog for that.
+    pub fn supply_for_reading(&self) -> Supply {
+        self.supply_without(|_| false).for_reading()
+    }
+
+    /// The supply, if some servers `cannot_write` although they answer.
+    fn supply_without(&self, cannot_write: impl Fn(ServerId) -> bool) -> Supply {
         let parity = usize::from(self.cluster.parity);
         let in_service = || self.cluster.in_service().map(|server| server.id);
         let is_out = |id| self.is_out(id) || self.peers[&id].reports_failed_disk();
@@ -157,11 +171,12 @@ impl Servers {
         let is_out_or_crawls =
             |id| is_out(id) || (is_any_quick && self.peers[&id].pace().crawls(now));
         let cannot_save_without = |is_absent: &dyn Fn(ServerId) -> bool| {
+            let is_absent = |id| is_absent(id) || cannot_write(id);
             let rest = in_service().filter(|id| !is_absent(*id)).collect();
             Quorums::new(&self.cluster, self.cluster.parity).copies(&rest) < Copies::Durable
                 || self.domains(|id| !is_absent(id)) <= parity
         };
-        if !in_service().any(is_out_or_lags) {
+        if !in_service().any(|id| is_out_or_lags(id) || cannot_write(id)) {
             Supply::Enough
         } else if cannot_save_without(&is_out) {
             Supply::TooFew

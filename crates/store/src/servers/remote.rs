@@ -49,6 +49,8 @@ pub struct Remote {
     pace: Mutex<Pace>,
     /// Whether its last answer to a timed probe said that its disk has failed.
     reports_failed_disk: AtomicBool,
+    /// What that answer said of [`Health::is_out_of_touch`].
+    reports_no_catalog: AtomicBool,
     /// When the timed probe began that is under way, if one is.
     timed_since: Mutex<Option<Duration>>,
     /// When a request last failed because its connection broke or was refused.
@@ -85,6 +87,7 @@ impl Remote {
             only_moves_stripes: AtomicBool::new(false),
             pace: Mutex::default(),
             reports_failed_disk: AtomicBool::new(false),
+            reports_no_catalog: AtomicBool::new(false),
             timed_since: Mutex::default(),
             broken_at: Mutex::default(),
             away_since: Mutex::default(),
@@ -374,6 +377,11 @@ impl Remote {
         self.reports_failed_disk.load(SeqCst)
     }
 
+    /// As [`Self::reports_failed_disk`], for a server that the catalog does not answer.
+    pub(super) fn reports_no_catalog(&self) -> bool {
+        self.reports_no_catalog.load(SeqCst)
+    }
+
     /// Probes the server in the background to learn its pace and its stall, unless that is under way.
     pub(super) fn time_a_probe(self: &Arc<Self>) {
         let now = self.host.now();
@@ -405,6 +413,7 @@ impl Remote {
         if let Ok(health) = self.bypass.call(&Probe).await {
             self.note_stall(&health);
             self.reports_failed_disk.store(health.disk_failure.is_some(), SeqCst);
+            self.reports_no_catalog.store(health.is_out_of_touch, SeqCst);
             let now = self.host.now();
             self.pace.lock().note_answer(now.saturating_sub(asked), now, &self.cluster);
         }
@@ -584,9 +593,14 @@ mod tests {
 
     /// Of five servers, 1 is down and 3 lags. Server 0 answers promptly, with this `health`.
     async fn supply_beside_a_slow_server(health: Health) -> Supply {
+        beside_a_slow_server(health, Health::default()).await.supply()
+    }
+
+    /// The same servers, of which all but the first have the health of the `others`.
+    async fn beside_a_slow_server(health: Health, others: Health) -> Arc<Servers> {
         let host = Host::new(TestMachine::new(1));
         for id in [0, 2, 3, 4] {
-            let health = if id == 0 { health.clone() } else { Health::default() };
+            let health = if id == 0 { health.clone() } else { others.clone() };
             let delay = Duration::from_millis(if id == 3 { 1900 } else { 0 });
             let service = Router::new(Arc::new(health))
                 .on(|_, _: Incoming<ExpectServer>| std::future::ready(Ok(())))
@@ -603,7 +617,15 @@ mod tests {
             servers.probe_all();
             host.sleep(Duration::from_secs(1)).await;
         }
-        servers.supply()
+        servers
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_without_the_catalog_is_out_for_a_save_unless_all_are() {
+        let cut_off = Health { is_out_of_touch: true, ..Health::default() };
+        let one = beside_a_slow_server(cut_off.clone(), Health::default()).await;
+        assert_eq!((one.supply(), one.supply_for_reading()), (Supply::TooFew, Supply::Lagging));
+        assert_eq!(beside_a_slow_server(cut_off.clone(), cut_off).await.supply(), Supply::Lagging);
     }
 
     #[tokio::test(start_paused = true)]
