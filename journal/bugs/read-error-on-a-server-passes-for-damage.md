@@ -10,6 +10,6 @@ and also when its whole folder had gone out of reach.
 **Fix.** `ServerError::Unreadable`, which a reader does not count as a loss. The server still marks the object, so repair rebuilds it.
 An object is missing only while the folder's stamp is there.
 
-**Test.** `servers/read_error_beside_an_empty_server_is_no_damage`, and two tests in `crates/server/tests/server/damage.rs`.
+**Test.** `servers/read_error_beside_an_empty_server_is_no_damage`, `servers/passing_read_errors_send_a_resume_back`, and two tests in `crates/server/tests/server/damage.rs`.
 
 **Cost.** If bad sectors last on more servers than parity covers, a restart gets `UNAVAILABLE` after its wait, and a person must go back.

@@ -4,6 +4,7 @@
 
 use std::convert::Infallible;
 use std::num::NonZero;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::{panic, process, thread};
 
@@ -171,11 +172,13 @@ async fn keep(
     on: ServerId,
     server: Arc<Server>,
 ) -> Infallible {
+    let has_run = AtomicBool::new(false);
     let keep = |cluster| {
+        let is_first_run = !has_run.swap(true, Relaxed);
         let server = server.clone();
         let maintenance = Maintenance::new(StoreClient::new(&host, cluster, ledger.clone()))
             .reporting_degraded(move |bytes| server.note_degraded(bytes));
-        async move { maintenance.run(on).await }
+        async move { maintenance.run(on, is_first_run).await }
     };
     server.while_in_service(|| with_latest(&host, cluster.clone(), |_| true, &keep)).await
 }

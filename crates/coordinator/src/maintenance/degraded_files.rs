@@ -9,6 +9,7 @@ use std::time::Duration;
 use sheaf_core::snapshot::{Snapshot, SnapshotUpdate};
 use sheaf_core::{Boot, FileName, ServerId};
 
+use super::outages::Outages;
 use crate::client::DegradedFile;
 
 /// Each server that is up, with its boot and how much damage it has found on its disk.
@@ -32,7 +33,7 @@ pub struct DegradedFiles {
     pub files: BTreeMap<FileName, DegradedFile>,
     /// The servers as they were when all files were last checked.
     servers: Option<ServerStates>,
-    down_since: BTreeMap<ServerId, Duration>,
+    pub outages: Outages,
     rests: BTreeMap<FileName, Rest>,
 }
 
@@ -81,12 +82,8 @@ impl DegradedFiles {
         grace_seconds: f64,
         now: Duration,
     ) -> BTreeSet<FileName> {
-        let since = |server| (server, self.down_since.get(&server).copied().unwrap_or(now));
-        self.down_since = down.into_iter().map(since).collect();
-        let may_return = |server| {
-            let since = self.down_since.get(server);
-            since.is_some_and(|since| now.saturating_sub(*since).as_secs_f64() < grace_seconds)
-        };
+        self.outages.note(&down, grace_seconds, now);
+        let may_return = |server: &ServerId| self.outages.may_return(*server);
         checked.retain(|name| {
             self.files.get(name).is_some_and(|file| !file.servers.iter().all(may_return))
         });

@@ -10,6 +10,7 @@ mod degraded_files;
 mod idle_runs;
 mod leases;
 mod manifest_batch;
+mod outages;
 mod owner;
 mod repair;
 mod round_timer;
@@ -75,14 +76,15 @@ impl Maintenance {
     }
 
     /// Stands by in `server`, and maintains the cluster whenever no other server does.
-    pub async fn run(&self, server: ServerId) -> Infallible {
+    /// If this `is_first_run` in the server's process, another server gets what an earlier process has left.
+    pub async fn run(&self, server: ServerId, mut is_first_run: bool) -> Infallible {
         let (context, jobs_are_busy) = (self.context(), AtomicBool::new(false));
         // An earlier run may have been dropped in its turn, for a new cluster file.
         (self.report_degraded)(None);
         let mut shortest_turn = Duration::ZERO;
         let mut idle_runs = idle_runs::IdleRuns::default();
         loop {
-            owner::become_owner(context, server).await;
+            owner::become_owner(context, server, std::mem::take(&mut is_first_run)).await;
             let event = "maintenance_owner";
             tracing::info!(event, server = server.0, "this server is now the maintenance server");
             let step_aside = tokio::select! {

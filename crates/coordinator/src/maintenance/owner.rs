@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use sheaf_catalog::CatalogError;
+use sheaf_core::message::server::Probe;
 use sheaf_core::records::MaintenanceOwner;
 use sheaf_core::{ServerId, timeouts};
 
@@ -10,6 +12,9 @@ use crate::Context;
 
 /// The most ticks between two claims of a server that stands by.
 const LONGEST_POLL_TICKS: u32 = 30;
+
+/// Maintenance is handed to one of the first so many servers, since those ask for it most often.
+const SUCCESSORS: usize = 6;
 
 /// Another server's record as the owner, and since when this server has seen it unchanged.
 #[derive(Default)]
@@ -30,13 +35,20 @@ impl OwnerWatch {
 }
 
 /// Returns once `server` is the owner. The later a server comes in the cluster file, the less often
-/// it asks, so that a large cluster does not load the catalog.
-pub async fn become_owner(context: &Context, server: ServerId) {
+/// it asks, so that a large cluster does not load the catalog. One that `has_just_started` does not go on with
+/// the turn of its last boot: each boot counts all leases and outages anew, so in a crash loop none would end.
+pub async fn become_owner(context: &Context, server: ServerId, mut has_just_started: bool) {
     let Context { host, cluster, ledger, .. } = context;
     let place = cluster.servers.iter().position(|it| it.id == server).unwrap_or(0) as u32;
     let pause = timeouts::maintenance_tick(cluster) * (1 + place / 2).min(LONGEST_POLL_TICKS);
     let (mut watch, mut has_warned) = (OwnerWatch::default(), false);
     loop {
+        if has_just_started && let Ok(owner) = ledger.maintenance_owner().await {
+            has_just_started = false;
+            if let Some(own) = owner.filter(|owner| owner.server == server) {
+                hand_over(context, own).await;
+            }
+        }
         let lapsed = watch.lapsed(timeouts::owner_takeover(cluster), host.now());
         let owner = ledger.claim_maintenance(server, lapsed).await;
         match &owner {
@@ -49,6 +61,22 @@ pub async fn become_owner(context: &Context, server: ServerId) {
         has_warned = matches!(owner, Err(CatalogError::Outdated(_)));
         watch.note(owner.ok(), host.now());
         host.sleep(pause).await;
+    }
+}
+
+/// Gives the `own` record to a server that answers. It is drawn by lot, or two that crash would take turns.
+async fn hand_over(context: &Context, own: MaintenanceOwner) {
+    let Context { host, cluster, ledger, servers, .. } = context;
+    let others = cluster.in_service().map(|it| it.id).filter(|id| *id != own.server);
+    let ask = async |id| {
+        let answer =
+            host.timeout(timeouts::maintenance_tick(cluster), servers.ask(id, Probe)).await;
+        answer.flatten().is_some_and(|health| health.has_caught_up).then_some(id)
+    };
+    let answers = join_all(Vec::from_iter(others.take(SUCCESSORS).map(ask))).await;
+    let able = Vec::from_iter(answers.into_iter().flatten());
+    if let Some(successor) = able.get(host.random() as usize % able.len().max(1)) {
+        ledger.claim_maintenance(*successor, Some(own)).await.ok();
     }
 }
 

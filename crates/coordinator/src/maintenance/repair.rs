@@ -117,7 +117,9 @@ impl<'a> Repairer<'a> {
     pub fn is_stuck(&self) -> bool {
         let Context { host, cluster, .. } = &self.client.context;
         let limit = timeouts::maintenance_tick(cluster) * STUCK_TICKS;
+        // A successor would wait for a server that is down all over again.
         self.stuck_since.is_some_and(|since| host.now() >= since + limit)
+            && !self.degraded.outages.may_any_return()
     }
 
     /// Checks the files that may have gained or lost redundancy, and gives their names.

@@ -4,32 +4,68 @@
 //! attempt open until the lease lapses. Its restart comes sooner than that. Nobody may end the
 //! attempt early, since its job may only be paused. Room that comes in another way ends the wait, and so
 //! does a rival's commit.
+//!
+//! Maintenance counts every lease anew whenever it moves or the catalog restarts. So the save that waits
+//! counts too, and itself ends an attempt that has been silent for a whole lease while the catalog answered.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::future::join_all;
 use sheaf_core::message::server::MeasureRoom;
-use sheaf_core::records::Purpose;
+use sheaf_core::records::{OpenAttempt, Purpose};
 use sheaf_core::{AttemptId, SheafError, timeouts};
 
-use crate::Context;
+use crate::{Context, events};
+
+/// After an outage of the catalog, a job has at least one part in so many of its lease to reach that again.
+const SHARE_AFTER_OUTAGE: u32 = 3;
 
 impl Context {
     /// Waits until each open attempt but our `own` has renewed its lease or has ended. Says whether any has ended.
     pub(super) async fn outwait_silent_attempts(&self, own: AttemptId) -> bool {
         let tick = timeouts::maintenance_tick(&self.cluster) / 4;
-        let mut has_any_ended = false;
-        let wait = async {
-            let Some(mut silent) = self.renewals().await else { return };
-            silent.remove(&own);
-            while !silent.is_empty() {
-                self.host.sleep(tick).await;
-                let Some(open) = self.renewals().await else { continue };
-                has_any_ended |= silent.keys().any(|id| !open.contains_key(id));
-                silent.retain(|id, renewals| open.get(id) == Some(renewals));
-            }
+        let limit = timeouts::silent_attempt_wait(&self.cluster);
+        let began = self.host.now();
+        let Some(Some(mut open)) = self.host.timeout(limit, self.open_attempts()).await else {
+            return false;
         };
-        self.host.timeout(timeouts::silent_attempt_wait(&self.cluster), wait).await;
+        open.remove(&own);
+        let mut silent = Vec::from_iter(open.into_values().map(|open| (open, Duration::ZERO)));
+        let (mut has_any_ended, mut outages) = (false, Duration::ZERO);
+        while !silent.is_empty() {
+            let asked = self.host.now();
+            let allowed = limit + outages.min(limit / SHARE_AFTER_OUTAGE);
+            let look = async {
+                self.host.sleep(tick).await;
+                self.open_attempts().await
+            };
+            let left = (began + allowed).saturating_sub(asked);
+            let Some(answer) = self.host.timeout(left, look).await else { break };
+            let took = self.host.now().saturating_sub(asked);
+            // An answer that is late may have waited for the catalog's restart.
+            if answer.is_none() || took > 4 * tick {
+                outages += took;
+                for (open, age) in &mut silent {
+                    *age = open.lease.saturating_sub(open.lease / SHARE_AFTER_OUTAGE).min(*age);
+                }
+            }
+            let Some(now) = answer else { continue };
+            has_any_ended |= silent.iter().any(|(open, _)| !now.contains_key(&open.id));
+            silent.retain(|(open, _)| {
+                now.get(&open.id).is_some_and(|it| it.renewals == open.renewals)
+            });
+            for (open, age) in &mut silent {
+                // Not by the clock, so that a pause of this process makes no lease lapse.
+                *age += tick;
+                if *age > open.lease + 2 * tick
+                    && let Some(Ok(Some(reason))) =
+                        self.host.timeout(left, self.ledger.end_lapsed(open.id)).await
+                {
+                    events::lost(open.id.run, &reason);
+                }
+            }
+        }
         has_any_ended
     }
 
@@ -71,17 +107,16 @@ impl Context {
         answers.into_iter().map(Option::unwrap_or_default).collect()
     }
 
-    /// How often each open attempt has been renewed, if the catalog answers.
-    async fn renewals(&self) -> Option<BTreeMap<AttemptId, u64>> {
+    /// The attempts that are open, if the catalog answers.
+    async fn open_attempts(&self) -> Option<BTreeMap<AttemptId, OpenAttempt>> {
         let open = self.ledger.open_attempts().await.ok()?;
-        Some(open.into_iter().map(|attempt| (attempt.id, attempt.renewals)).collect())
+        Some(open.into_iter().map(|attempt| (attempt.id, attempt)).collect())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
-    use std::time::Duration;
 
     use sheaf_core::testing::cluster;
     use sheaf_core::{Call, Checkpoint, FileName, RunId};
@@ -91,18 +126,23 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
-    async fn open(context: &Context, run: u64) -> AttemptId {
+    async fn open(context: &Context, run: u64, lease: Duration) -> AttemptId {
         let id = AttemptId { run: RunId(run), call: Call(1) };
         let file = FileName::new("f").unwrap();
         context.ledger.start_run("job", id.run, None).await.unwrap();
-        context.ledger.open(id, &file, Purpose::Save(Checkpoint(1)), 30 * SECOND).await.unwrap();
+        context.ledger.open(id, &file, Purpose::Save(Checkpoint(1)), lease).await.unwrap();
         id
     }
 
-    /// What a wait says, and how many seconds it takes, beside an attempt to which `event` happens `after` so long.
-    async fn wait_beside(after: Duration, event: impl AsyncFn(&Context, AttemptId)) -> (bool, u64) {
+    /// What a wait says, and how many seconds it takes, beside an attempt with this `lease`, to which `event`
+    /// happens `after` so long.
+    async fn wait_beside(
+        lease: Duration,
+        after: Duration,
+        event: impl AsyncFn(&Context, AttemptId),
+    ) -> (bool, u64) {
         let context = context(cluster(0, 0));
-        let (own, other) = (open(&context, 1).await, open(&context, 2).await);
+        let (own, other) = (open(&context, 1, lease).await, open(&context, 2, lease).await);
         let began = context.host.now();
         let happen = async {
             context.host.sleep(after).await;
@@ -120,13 +160,14 @@ mod tests {
         let renew = async |context: &Context, id| {
             assert!(context.ledger.renew(id, &BTreeSet::new()).await);
         };
-        assert_eq!(wait_beside(3 * SECOND, renew).await, (false, 3));
+        assert_eq!(wait_beside(30 * SECOND, 3 * SECOND, renew).await, (false, 3));
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_dead_attempt_is_waited_for_until_it_is_ended_unless_its_lease_is_very_long() {
         let end = async |context: &Context, id| _ = context.ledger.end_lapsed(id).await.unwrap();
-        assert_eq!(wait_beside(32 * SECOND, end).await, (true, 32));
-        assert_eq!(wait_beside(600 * SECOND, end).await, (false, 34));
+        assert_eq!(wait_beside(30 * SECOND, 12 * SECOND, end).await, (true, 12));
+        assert_eq!(wait_beside(30 * SECOND, 600 * SECOND, end).await, (true, 31));
+        assert_eq!(wait_beside(600 * SECOND, 600 * SECOND, end).await, (false, 34));
     }
 }

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -163,9 +164,13 @@ impl World {
             Site::Server(id) => {
                 let client = StoreClient::new(host, self.cluster.clone(), self.ledger(host));
                 let world = self.clone();
+                let has_run = AtomicBool::new(false);
                 let keep = move |_| {
+                    let is_first_run = !has_run.swap(true, Relaxed);
                     let client = client.clone();
-                    async move { Maintenance::new(client.up_to_date().await).run(id).await }
+                    async move {
+                        Maintenance::new(client.up_to_date().await).run(id, is_first_run).await
+                    }
                 };
                 let server = self.start_server(host, id).await?;
                 let keeper = server.clone();

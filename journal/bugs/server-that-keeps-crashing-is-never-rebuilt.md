@@ -1,0 +1,13 @@
+# A server that keeps crashing is never rebuilt
+
+**Showed.** A server was up for 0.5 s and down for 2 s, again and again. Nothing was rebuilt in 100 s.
+
+**Found by.** A tester, which was a language model.
+
+**Cause.** Each sight of the server ended its 30 s of grace.
+
+**Fix.** Outages add up, and four seconds of service make up for one (`crates/coordinator/src/maintenance/outages.rs`).
+
+**Test.** `servers/server_that_keeps_crashing_is_never_rebuilt`, and the test in that file.
+
+**Cost.** A server that is away twice for 20 s within a minute is rebuilt.
