@@ -1,12 +1,10 @@
 //! `sheaf copy`: one checkpoint, to another store. It is a save there, which reads its bytes as it goes.
 
-use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use sheaf::{CallArguments, Location};
-use sheaf_core::expiry::Pin;
-use sheaf_core::{ByteRange, FileName};
+use sheaf::CallArguments;
+use sheaf_core::{ByteRange, FileName, Status};
 use sheaf_local::CommandClient;
 use sheaf_local::options::connect_to;
 
@@ -44,28 +42,36 @@ impl Args {
         let target = connect_to(&self.to).with_context(cannot_copy)?;
         let named = Named::new(self.file.clone(), self.checkpoint);
         let subject = Subject::of([&client, &target]);
-        self.shared.crew.run(pinning_all(target.site.location()), subject, None, |crew| {
+        self.shared.crew.run(target.site.location(), subject, None, |crew| {
             Source::with(crew, [(&client, &named)], |crew, [source]| {
-                let copied = copy(crew, source, &target).with_context(cannot_copy)?;
+                let name = self.name_in(&target, source)?;
+                let copied = copy(crew, source, &name).with_context(cannot_copy)?;
                 let text =
                     format_args!("Copied {copied} to {}, where it is pinned.", self.to.display());
                 crew.print(&self.shared.output, &copied, text)
             })
         })
     }
-}
 
-/// The commit itself pins the copy, so that it never lies there without a pin.
-fn pinning_all(location: Location) -> Location {
-    let every = Some(NonZero::<u64>::MIN);
-    match location {
-        Location::Cluster(path, keep, _) => Location::Cluster(path, keep, every),
-        folder => folder.with_options(|options| options.keep_every = every),
+    /// The name of the copy. A model that saves through MPI-IO asks servers for a whole path, and a folder for
+    /// the part of that which is within it.
+    fn name_in(&self, target: &CommandClient, source: &Source) -> Result<FileName> {
+        let is_whole_path = |name: &FileName| name.as_str().starts_with('/');
+        if target.site.cluster.folder.is_none() {
+            return Ok(if is_whole_path(&self.file) { &self.file } else { &source.file }.clone());
+        }
+        match target.runtime.block_on(target.store.stored_name(&source.file)) {
+            Err(outside) if outside.status == Status::Invalid && is_whole_path(&source.file) => {
+                Ok(FileName::new(source.file.as_str().trim_start_matches('/'))?)
+            }
+            name => Ok(name?),
+        }
     }
 }
 
-fn copy<'a>(crew: &mut Crew, source: &'a Source, target: &CommandClient) -> Result<Copied<'a>> {
-    let (file, number, size) = (source.file.as_str(), source.kept.number, source.kept.size);
+/// The commit itself pins the copy, so that it never lies there without a pin.
+fn copy<'a>(crew: &mut Crew, source: &Source, name: &'a FileName) -> Result<Copied<'a>> {
+    let (file, number, size) = (name.as_str(), source.kept.number, source.kept.size);
     // The copy will be its file's newest, and pass for whole.
     crew.on_first("Copying", || source.check_settled())?;
     let share = crew.share(size);
@@ -88,14 +94,6 @@ fn copy<'a>(crew: &mut Crew, source: &'a Source, target: &CommandClient) -> Resu
     let arguments = CallArguments::CopyArrays { file, number, arrays, size, cells: &cells };
     let report =
         Feed::save(crew, "Copying", arguments, pieces, |wanted, into| source.read(wanted, into))?;
-    // Nobody may go back past an archived checkpoint.
-    crew.on_first("Pinning", || {
-        let name = target.stored_name(&source.file)?;
-        let pinned =
-            target.runtime.block_on(target.store.set_pin(&name, number, Some(Pin::ByHand)));
-        // An expiry here must not pass for that of the source.
-        pinned.map_err(|why| anyhow::anyhow!("it is there, but `sheaf pin` has failed: {why}"))
-    })?;
     let arrays = source.arrays.iter().count();
-    Ok(Copied { file: &source.file, checkpoint: number, size, data_bytes: report.bytes, arrays })
+    Ok(Copied { file: name, checkpoint: number, size, data_bytes: report.bytes, arrays })
 }

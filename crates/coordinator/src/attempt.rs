@@ -40,6 +40,8 @@ pub struct Attempt<'a> {
     pub only_finds: bool,
     /// Whether it may need any bytes of the checkpoint that it follows.
     pub may_inherit: bool,
+    /// Whether it saves a copy of another store's checkpoint, which is to be pinned as if by hand.
+    pub is_copy: bool,
     /// The policy in the catalog or, until the attempt is opened, that in the cluster file.
     pub policy: Policy,
     /// Whether the list of servers in that policy has changed since the attempt began to write.
@@ -107,6 +109,7 @@ impl<'a> Attempt<'a> {
             is_open,
             only_finds: false,
             may_inherit: true,
+            is_copy: false,
             policy,
             has_new_roster: false,
             retired: BTreeSet::new(),
@@ -157,7 +160,7 @@ impl<'a> Attempt<'a> {
     pub fn pin_at_save(&self, number: Checkpoint) -> Option<Pin> {
         let cluster = &self.context.cluster;
         let keep_every = cluster.folder.map_or(cluster.keep_every, |options| options.keep_every);
-        Pin::at_save(number, keep_every)
+        self.is_copy.then_some(Pin::ByHand).or(Pin::at_save(number, keep_every))
     }
 
     /// Servers that nothing may be written to.

@@ -120,6 +120,7 @@ impl<'a> RunningCall<'a> {
         match summary.intent.clone() {
             Intent::Save { file, number, size, inherit, arrays, copied } => {
                 let mut unheld = Unheld::of_pieces(&arrays);
+                self.attempt.is_copy = copied.is_some();
                 unheld.copied = copied;
                 let new = NewCheckpoint { file, number, size, inherit, arrays, unheld };
                 self.save_and_commit(summary, new).await

@@ -109,7 +109,7 @@ impl Folder {
             Err(error) if !is_hopeless(&error) => Err(error),
             result => Ok(result),
         };
-        self.persist(&try_once).await
+        self.persist_pausing(timeouts::FOLDER_DECISION_PAUSE, &try_once).await
     }
 
     /// Refuses `id`, whose outcome cannot be recorded because of `error`. `warn` returns once every rank

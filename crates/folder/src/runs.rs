@@ -677,7 +677,17 @@ impl Folder {
         &self,
         try_once: impl Fn() -> F,
     ) -> T {
+        self.persist_pausing(timeouts::FOLDER_RETRY_PAUSE, try_once).await
+    }
+
+    /// As [`Self::persist`], with this `longest_pause` after an error that may soon pass.
+    pub(super) async fn persist_pausing<T, F: Future<Output = Result<T, SheafError>>>(
+        &self,
+        longest_pause: Duration,
+        try_once: impl Fn() -> F,
+    ) -> T {
         let mut backoff = Backoff::up_to(timeouts::FOLDER_RETRY_PAUSE);
+        let mut short_backoff = Backoff::up_to(longest_pause);
         let mut next_log = self.host.now() + timeouts::FOLDER_WAIT_LOG / 10;
         loop {
             let error = match try_once().await {
@@ -691,7 +701,10 @@ impl Folder {
                 tracing::warn!("waiting to learn the outcome, because {}", error.message);
                 next_log = self.host.now() + timeouts::FOLDER_WAIT_LOG;
             }
-            backoff.wait(&self.host).await;
+            match error.status {
+                Status::Unavailable => short_backoff.wait(&self.host).await,
+                _ => backoff.wait(&self.host).await,
+            }
         }
     }
 }

@@ -100,25 +100,13 @@ impl LocationOption {
         let advice = "name a folder with --store or SHEAF_STORE, or a cluster file with --cluster \
                       or SHEAF_CLUSTER";
         let location = match self.location()?.context(advice)? {
-            // SHEAF_FROM says where the environment's run has started, and nothing about another folder.
-            Location::Folder(dir, options, _) if is_another_store(&dir) => {
+            Location::Folder(dir, options, _) if Location::is_another_store(&dir) => {
                 Location::Folder(dir, options, None)
             }
             location => location,
         };
         CommandClient::new(sheaf_fs::open_site(&location)?, CLIENT_THREADS)
     }
-}
-
-/// Whether the environment names a store, and that is not known to be the folder `dir`.
-fn is_another_store(dir: &Path) -> bool {
-    let is_same = |named: &Path| {
-        let resolved = (named.canonicalize().ok(), dir.canonicalize().ok());
-        std::path::absolute(named).is_ok_and(|named| named == dir)
-            || matches!(resolved, (Some(named), Some(dir)) if named == dir)
-    };
-    let named = variables::path(&environment, "SHEAF_STORE").ok().flatten();
-    named.is_some_and(|named| !is_same(&named))
 }
 
 /// A client of a second store, which is the folder or the cluster file at `path`.

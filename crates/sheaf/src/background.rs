@@ -120,13 +120,17 @@ impl Background {
     /// Waits for the last save, and gives its failure unless the application has had that.
     pub fn unheard_failure(&mut self) -> Result<(), SheafError> {
         self.finish();
-        self.unheard.take().map_or(Ok(()), Err)?;
-        let unheard = self.last.as_ref().filter(|last| !last.0.is_heard.load(Relaxed));
-        match unheard.map(Saving::wait) {
-            Some(Err(SheafError { status, message })) => Err(status.because(format!(
+        let last = self.last.as_ref().filter(|last| !last.0.is_heard.load(Relaxed));
+        let last = last.and_then(|last| last.wait().err()).map(|SheafError { status, message }| {
+            status.because(format!(
                 "an earlier save in the background failed, and nobody waited for it: {message}"
-            ))),
-            _ => Ok(()),
+            ))
+        });
+        match (self.unheard.take(), last) {
+            (Some(first), Some(last)) => {
+                Err(first.status.because(format!("{}. Then {}", first.message, last.message)))
+            }
+            (first, last) => first.or(last).map_or(Ok(()), Err),
         }
     }
 

@@ -38,6 +38,10 @@ pub const FOLDER_SERVER_COMMIT: Duration = Duration::from_secs(600);
 /// The longest pause between two tries at something that must be done, however long it takes.
 pub const FOLDER_RETRY_PAUSE: Duration = Duration::from_millis(500);
 
+/// The same, for a coordinator that records an outcome. That takes a dozen calls in a row, so where one call in four
+/// fails it needs tens of tries. All ranks wait for it, and no other process is trying.
+pub const FOLDER_DECISION_PAUSE: Duration = Duration::from_millis(50);
+
 /// How often a process that waits in that way logs why.
 pub const FOLDER_WAIT_LOG: Duration = Duration::from_secs(10);
 

@@ -54,13 +54,26 @@ impl Location {
         variables::warn_of_ignored();
         let Some(path) = path else { return Self::from_variables(&environment) };
         let unusable = |error| folder_error(&path.display().to_string(), &error);
+        let is_another = Self::is_another_store(&path);
+        let variable =
+            |name: &str| environment(name).filter(|_| name != "SHEAF_FROM" || !is_another);
         match PathMeaning::of(&path).map_err(unusable)? {
-            PathMeaning::NoDirectory | PathMeaning::ClusterFolder => {
-                Self::cluster(path, &environment)
-            }
+            PathMeaning::NoDirectory | PathMeaning::ClusterFolder => Self::cluster(path, &variable),
             // The join refuses the second, as it does for every interface.
-            PathMeaning::Store | PathMeaning::Within { .. } => Self::folder(path, &environment),
+            PathMeaning::Store | PathMeaning::Within { .. } => Self::folder(path, &variable),
         }
+    }
+
+    /// Whether `SHEAF_STORE` names a folder that is not known to be the one at `path`. `SHEAF_FROM` says where the
+    /// run in that folder has started, and nothing about any other.
+    pub fn is_another_store(path: &Path) -> bool {
+        let is_same = |named: &Path| {
+            let resolved = (named.canonicalize().ok(), path.canonicalize().ok());
+            std::path::absolute(named).ok() == std::path::absolute(path).ok()
+                || matches!(resolved, (Some(named), Some(given)) if named == given)
+        };
+        let named = variables::path(&environment, "SHEAF_STORE").ok().flatten();
+        named.is_some_and(|named| !is_same(&named))
     }
 
     /// The cluster file at `path`, unless the variables ask for what only a folder can do.
