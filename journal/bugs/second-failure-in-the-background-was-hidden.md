@@ -6,7 +6,7 @@
 
 **Cause.** The call that reports an unheard failure returned before it had looked at the last save.
 
-**Fix.** It names both.
+**Fix.** Unheard failures wait in a queue, one for each status, and each begin returns the oldest.
 
 **Test.** `interfaces/fortran_begin_hides_a_second_failure`.
 

@@ -7,6 +7,7 @@
 
 #![allow(unsafe_code)]
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -78,7 +79,7 @@ pub(crate) struct Background {
     /// The calls that are making copies. There are several if the application's code within one makes another.
     copying_calls: usize,
     /// An earlier failure that a begin could not return.
-    pub unheard: Option<SheafError>,
+    pub unheard: VecDeque<SheafError>,
 }
 
 impl Drop for Background {
@@ -117,21 +118,19 @@ impl Background {
         self.last.insert(saving).clone()
     }
 
-    /// Waits for the last save, and gives its failure unless the application has had that.
+    /// Waits for the last save, and gives the oldest failure that the application has not had.
     pub fn unheard_failure(&mut self) -> Result<(), SheafError> {
         self.finish();
         let last = self.last.as_ref().filter(|last| !last.0.is_heard.load(Relaxed));
-        let last = last.and_then(|last| last.wait().err()).map(|SheafError { status, message }| {
-            status.because(format!(
-                "an earlier save in the background failed, and nobody waited for it: {message}"
-            ))
-        });
-        match (self.unheard.take(), last) {
-            (Some(first), Some(last)) => {
-                Err(first.status.because(format!("{}. Then {}", first.message, last.message)))
+        if let Some(Err(SheafError { status, message })) = last.map(Saving::wait) {
+            // A model that never asks must not pile them up. Each has been logged.
+            if self.unheard.iter().all(|earlier| earlier.status != status) {
+                self.unheard.push_back(status.because(format!(
+                    "an earlier save in the background failed, and nobody waited for it: {message}"
+                )));
             }
-            (first, last) => first.or(last).map_or(Ok(()), Err),
         }
+        self.unheard.pop_front().map_or(Ok(()), Err)
     }
 
     /// Waits for the last save.

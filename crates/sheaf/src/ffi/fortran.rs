@@ -221,7 +221,7 @@ unsafe extern "C" fn sheaf_fortran_end_call(job: *mut Job, has_begun: c_int) {
 #[c_function]
 unsafe extern "C" fn sheaf_fortran_keep_failure(job: *mut Job, status: c_int, why: *const c_char) {
     // SAFETY: the module's promises are passed on.
-    unsafe { with_job(job, |job| job.background.unheard = Some(error(status, why))) };
+    unsafe { with_job(job, |job| job.background.unheard.push_front(error(status, why))) };
 }
 
 /// Returns `status`, and has `sheaf_last_error` give `why`.
