@@ -2,6 +2,7 @@
  *
  * MPI lets a split collective call wait for the other ranks, so it is the blocking one. */
 #include "shim.h"
+#include "short_reads.h"
 
 #include <stdio.h>
 
@@ -9,6 +10,7 @@ static int move(struct file *file, struct call call, uint64_t *moved) {
     *moved = 0;
     int class = mpi_class(core_transfer(file->core, &call, moved));
     if (class != MPI_SUCCESS && !call.transfer.writes && may_move_variables(file)) file->has_lost_read = true;
+    if (class == MPI_SUCCESS && !call.transfer.writes) *moved = complete_short_read(file, &call, *moved);
     return class;
 }
 

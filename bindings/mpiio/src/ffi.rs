@@ -200,6 +200,11 @@ unsafe extern "C" fn core_transfer(
 }
 
 #[c_function]
+unsafe extern "C" fn core_fill_rest(call: &TransferArguments, moved: &mut u64) -> c_int {
+    guarded(|| call.buffer.fill_from(*moved).map(|size| *moved = size))
+}
+
+#[c_function]
 unsafe extern "C" fn core_start(
     file: &Handle,
     call: &TransferArguments,

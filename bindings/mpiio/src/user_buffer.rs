@@ -20,6 +20,23 @@ pub struct BufferArguments {
     datatype: Datatype,
 }
 
+impl BufferArguments {
+    /// Puts zeros in the buffer's bytes from `position` on, and gives its size.
+    pub fn fill_from(self, position: u64) -> Result<u64> {
+        static ZEROS: [u8; 4096] = [0; _];
+        let layout = UserBuffer::new(self, Representation::Native)?.layout;
+        layout.walk(position, layout.size(), &mut |runs| {
+            for address in runs.starts() {
+                for done in (0..runs.length).step_by(ZEROS.len()) {
+                    let length = ZEROS.len().min((runs.length - done) as usize);
+                    Addresses.write(address as u64 + done, &ZEROS[..length]);
+                }
+            }
+        });
+        Ok(layout.size())
+    }
+}
+
 pub struct UserBuffer {
     /// Where in [`Self::memory`] the bytes for the file are.
     pub layout: Layout,
