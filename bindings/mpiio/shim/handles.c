@@ -1,4 +1,5 @@
 /* Routing each open, and the list of the files that are open and Sheaf's, or that a later open must heed. */
+#include "same_file.h"
 #include "shim.h"
 
 #include <limits.h>
@@ -192,10 +193,12 @@ void route_alone(const char *path, struct route *route) {
 struct route route_together(MPI_Comm comm, const char *path) {
     struct route route = {.kind = LEFT_TO_MPI};
     if (!path || !is_intracommunicator(comm)) return route;
-    int rank;
+    int rank, size;
     PMPI_Comm_rank(comm, &rank);
+    PMPI_Comm_size(comm, &size);
     if (rank == 0) route_alone(path, &route);
     PMPI_Bcast(&route, sizeof route, MPI_BYTE, 0, comm);
+    if (size > 1 && are_several_files(comm, path, &route)) route.kind = REFUSED;
     return route;
 }
 

@@ -1,0 +1,62 @@
+/* MPI wants all the ranks of an open to name one file. Both MPIs let each rank have a file of its own all the same.
+ * Sheaf routes an open by rank zero's path, and would give that rank's file to all. */
+#include "same_file.h"
+
+#include <limits.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+static bool is_same_on_all(MPI_Comm comm, uint64_t value) {
+    /* The largest complement is that of the least value. */
+    int64_t most[] = {value, ~value};
+    PMPI_Allreduce(MPI_IN_PLACE, most, COUNT_OF(most), MPI_INT64_T, MPI_MAX, comm);
+    return most[0] == ~most[1];
+}
+
+static bool is_so_on_any(MPI_Comm comm, int is_so) {
+    PMPI_Allreduce(MPI_IN_PLACE, &is_so, 1, MPI_INT, MPI_LOR, comm);
+    return is_so;
+}
+
+/* A hash of the path and of the directory at which it starts. It costs no request to a file server. */
+static uint64_t spelling_of(const char *path) {
+    char directory[PATH_MAX];
+    bool is_relative = !sheaf_name(path) && path[path_driver_length(path)] != '/';
+    bool has_directory = is_relative && getcwd(directory, sizeof directory);
+    return tally_of(path) + (has_directory ? 31 * tally_of(directory) : 0);
+}
+
+/* A hash of the file's name and its directory's inode. Each node may mount that elsewhere, and number the device differently. */
+static uint64_t place_of(const char *path) {
+    if (sheaf_name(path)) return spelling_of(path);
+    char resolved[PATH_MAX];
+    const char *bare = path + path_driver_length(path);
+    if (!realpath(bare, resolved)) snprintf(resolved, sizeof resolved, "%s%s", bare[0] == '/' ? "" : "./", bare);
+    char *name = strrchr(resolved, '/') + 1;
+    uint64_t hash = tally_of(name);
+    *name = 0;
+    struct stat directory;
+    return stat(resolved, &directory) == 0 ? hash + 31 * directory.st_ino : spelling_of(path);
+}
+
+bool are_several_files(MPI_Comm comm, const char *path, const struct route *route) {
+    if (route->kind == REFUSED || is_same_on_all(comm, spelling_of(path))) return false;
+    /* The store's open compares such names itself. */
+    if (!is_so_on_any(comm, !sheaf_name(path))) return false;
+    struct route own;
+    find_route(path, &own);
+    if (!is_so_on_any(comm, own.kind != LEFT_TO_MPI || route->kind != LEFT_TO_MPI)) return false;
+    /* A rank that lacks the settings has no name in the store. */
+    bool has_names = !is_so_on_any(comm, own.kind != STORED);
+    if (has_names && is_same_on_all(comm, tally_of(own.name))) return false;
+    if (is_same_on_all(comm, place_of(path))) return false;
+
+    int rank;
+    PMPI_Comm_rank(comm, &rank);
+    if (rank == 0)
+        fprintf(stderr, "sheaf: cannot open %s: other ranks of the same call name another file, or are in another directory. "
+                        "Open a rank's own file on MPI_COMM_SELF\n", path);
+    return true;
+}
