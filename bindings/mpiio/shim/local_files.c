@@ -170,6 +170,21 @@ int PMPI_Info_free(MPI_Info *info) {
  * program's own by a mode that means nothing without O_CREAT. */
 enum { MODE_OF_FORMAT_QUERY = 0400 };
 
+/* After it has closed a file without variables, PnetCDF opens the path by itself, with this mode, to cut it to the
+ * header's length. It would cut a signpost, a committed version, or the local namesake of sheaf:NAME. */
+enum { MODE_OF_CUT = 0666 };
+
+static bool is_cut_after_close(const char *path, int flags, int mode, void *caller) {
+    static struct function closing = {.name = "ncmpi_close"};
+    bool is_closing = pnetcdf_call == CLOSING;
+    if (flags != O_RDWR || !path || !has_matched || !(is_closing || mode == MODE_OF_CUT)) return false;
+    /* MPI may open a file as late as its close. */
+    if (!(is_closing || is_within(&closing)) || !is_pnetcdf(caller)) return false;
+    struct route route;
+    route_alone(with_prefix(path), &route);
+    return route.kind != LEFT_TO_MPI;
+}
+
 /* See open_draft in paths.c. */
 static int or_nothing(int descriptor, const char *path, int flags) {
     /* One rank creates the file, and tells the others why it cannot. ROMIO tries other modes if it is
@@ -203,6 +218,9 @@ static int flags_for(const char *path, int flags) {
         bool is_query = flags == O_RDONLY && mode == MODE_OF_FORMAT_QUERY && path &&               \
                         is_pnetcdf(__builtin_return_address(0));                                   \
         if (is_query && open_for_format(with_prefix(path), &descriptor)) return descriptor;        \
+        /* PnetCDF ignores this error. */                                                          \
+        if (is_cut_after_close(path, flags, mode, __builtin_return_address(0)))                    \
+            return errno = EACCES, -1;                                                             \
         descriptor = open_before_creating(AT_FDCWD, path, flags, __builtin_return_address(0));    \
         if (descriptor >= 0) return descriptor;                                                    \
         descriptor = NEXT(function)(path, flags | flags_for(path, flags), mode);                   \
