@@ -180,9 +180,9 @@ impl<'a, T: ExchangeFile> Exchange<'a, T> {
     /// Makes a `delivery`, which may be empty, and serves rank `from` if that `is_coming`.
     fn meet(&mut self, delivery: Delivery, from: u32, is_coming: bool) {
         let Delivery { rank: to, window, positions } = delivery;
-        let Self { comm, access, own_list, own_bytes, other_list, other_bytes, .. } = self;
-        own_list.clear();
-        access.walk(positions.clone(), &mut |runs| Strided::append(own_list, window, runs));
+        let listed = Strided::list(&mut self.own_list, window, self.access, positions.clone());
+        self.note(listed);
+        let Self { comm, own_list, own_bytes, .. } = self;
         own_bytes.resize((positions.end - positions.start) as usize);
 
         // Each side first learns how long the other's list and bytes are.
@@ -191,9 +191,9 @@ impl<'a, T: ExchangeFile> Exchange<'a, T> {
         let sent = if positions.is_empty() { &[] } else { &own_sizes[..] };
         let received = if is_coming { &mut other_sizes[..] } else { &mut [] };
         comm.swap(to, bytemuck::cast_slice(sent), from, bytemuck::cast_slice_mut(received));
-        other_list.resize(other_sizes[0], bytemuck::Zeroable::zeroed());
+        self.swap_lists(to, from, other_sizes[0]);
+        let Self { comm, access, own_bytes, other_list, other_bytes, .. } = self;
         other_bytes.resize(other_sizes[1]);
-        comm.swap(to, bytemuck::cast_slice(own_list), from, bytemuck::cast_slice_mut(other_list));
 
         if self.kind == ExchangeKind::Write {
             access.pack(positions.start, self.memory, own_bytes);
@@ -203,6 +203,31 @@ impl<'a, T: ExchangeFile> Exchange<'a, T> {
             self.window.get(other_list, other_bytes);
             comm.swap(from, other_bytes, to, own_bytes);
             access.unpack(positions.start, self.memory, own_bytes);
+        }
+    }
+
+    /// Sends this rank's list, and receives one with so many `entries`. They go in parts that fit a
+    /// message's buffer, so that a rank without the memory for a list can still take it, and drop it.
+    fn swap_lists(&mut self, to: u32, from: u32, entries: usize) {
+        const PART: usize = WINDOW as usize / size_of::<Strided>();
+        self.other_list.clear();
+        let reserved = Strided::reserve(&mut self.other_list, entries);
+        let is_kept = reserved.is_ok();
+        self.note(reserved);
+        let Self { comm, own_list, other_list, other_bytes, .. } = self;
+        let mut parts = own_list.chunks(PART);
+        for done in (0..own_list.len().max(entries)).step_by(PART) {
+            let sent = bytemuck::cast_slice(parts.next().unwrap_or_default());
+            let count = entries.saturating_sub(done).min(PART);
+            let received = if is_kept {
+                let start = other_list.len();
+                other_list.resize(start + count, bytemuck::Zeroable::zeroed());
+                bytemuck::cast_slice_mut(&mut other_list[start..])
+            } else {
+                other_bytes.resize(count * size_of::<Strided>());
+                &mut other_bytes[..]
+            };
+            comm.swap(to, sent, from, received);
         }
     }
 }

@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 use sheaf::drafts::ByteRange;
+use sheaf_core::memory::{NoMemory, try_vec};
 use sheaf_core::open_file::ByteBuffer;
 
 use crate::Result;
-use crate::access::Strides;
+use crate::access::{Access, Strides};
 use crate::mapped::MappedBuffer;
 
 /// Bytes in a window. Windows start at multiples of this.
@@ -32,8 +33,35 @@ pub struct Strided {
 }
 
 impl Strided {
+    /// Lists the runs that these `positions` of an `access` have in the window at offset `window`.
+    /// After an error the `list` is empty.
+    pub fn list(
+        list: &mut Vec<Self>,
+        window: u64,
+        access: &dyn Access,
+        positions: Range<u64>,
+    ) -> Result<()> {
+        list.clear();
+        let mut outcome = Ok(());
+        access.walk(positions, &mut |runs| {
+            if outcome.is_ok() && list.len() == list.capacity() {
+                outcome = Self::reserve(list, list.len().max(16));
+            }
+            if outcome.is_ok() {
+                Self::append(list, window, runs);
+            }
+        });
+        outcome.inspect_err(|_| list.clear())
+    }
+
+    /// Makes room for so many `more` entries.
+    pub fn reserve(list: &mut Vec<Self>, more: usize) -> Result<()> {
+        let bytes = more * size_of::<Self>();
+        Ok(list.try_reserve_exact(more).map_err(|_| NoMemory { bytes })?)
+    }
+
     /// Adds `runs`, which ascend within the window at offset `window`, to a list for that window.
-    pub fn append(list: &mut Vec<Self>, window: u64, runs: Strides) {
+    fn append(list: &mut Vec<Self>, window: u64, runs: Strides) {
         let start = (runs.start as u64 - window) as u32;
         let length = runs.length as u32;
         let count = runs.count as u32;
@@ -79,7 +107,9 @@ impl ExchangeWindow {
     pub fn new() -> Result<Self> {
         let mut bytes = MappedBuffer::with_room_for(WINDOW)?;
         bytes.resize(WINDOW as usize);
-        Ok(Self { bytes, given: vec![0; WINDOW as usize / 64] })
+        let mut given = try_vec(WINDOW as usize / 64)?;
+        given.resize(WINDOW as usize / 64, 0);
+        Ok(Self { bytes, given })
     }
 
     pub fn put(&mut self, list: &[Strided], packed: &[u8]) {
