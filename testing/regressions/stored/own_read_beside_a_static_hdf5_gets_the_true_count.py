@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Row 138. Only HDF5's reads get the full count past the end of a file. A program that has HDF5 linked in finds the ends of its own files."""
+"""Row 138. Only HDF5's reads get the full count past the end of a file. A program with a static HDF5 finds the ends of its own files."""
 from steps import Folder, Launch, hdf5_program, require, verdict
 
 with Launch(Folder(), [hdf5_program("own_read_beside_a_static_hdf5.c", "mpich", "static"), "sheaf:f"], 1, "mpich") as job:
