@@ -17,7 +17,7 @@ struct comm {
 
 struct mode {
     bool is_valid, reads, writes, create, exclusive, truncate, append, delete_on_close, sequential;
-    bool is_hdf5, is_whole_job, is_update;
+    bool is_hdf5, is_whole_job, is_update, is_pnetcdf;
     uint64_t job;
 };
 
@@ -106,6 +106,12 @@ void core_finish(void);
 void ending_prepare(struct comm job);
 /* Says that this process has finalized MPI, and is exiting with 0. */
 void ending_with_success(void);
+/* Says that it is exiting with another status, or is aborting the job. */
+void ending_with_error(void);
+/* Says that this `job` has renamed a file to `path`. */
+void ending_by_rename(const char *path, uint64_t job);
+/* Removes what is kept of a directory's removed files, if nothing else is in it, and says whether it has. */
+bool ending_of_directory(const char *path);
 /* For a thread of the shim's. The program's thread-local data could fill a stack of the usual size. */
 size_t core_stack_size(void);
 /* MPI_Finalize closes the files in the order of these numbers, the oldest first among equals. */

@@ -2,10 +2,16 @@
 #include "shim.h"
 
 #include <stdlib.h>
+#include <unistd.h>
 
 static _Atomic bool is_watching, is_finalizing, is_exiting, is_exiting_with_error;
 
 _Atomic bool is_aborting;
+
+static void note_failure(int status, void *unused __attribute__((unused))) {
+    /* A child that was forked has this handler too. */
+    if (status != 0 && getpid() == rank_process) ending_with_error();
+}
 
 /* For a communicator of one rank MPICH calls exit, with a code that may be 0. It returns only if it
  * refuses the call. */
@@ -13,6 +19,7 @@ _Atomic bool is_aborting;
     int function parameters {                                                                      \
         is_aborting = true;                                                                        \
         await_reason();                                                                            \
+        note_failure(EXIT_FAILURE, NULL);                                                          \
         int refusal = NEXT(function)(comm, code);                                                  \
         is_aborting = false;                                                                       \
         return refusal;                                                                            \
@@ -42,6 +49,10 @@ static __typeof__(on_exit) *native_on_exit(void) {
 
 static __typeof__(__cxa_atexit) *native_cxa_atexit(void) {
     return NEXT(__cxa_atexit) ?: __cxa_atexit;
+}
+
+void watch_for_error_exit(void) {
+    native_on_exit()(note_failure, NULL);
 }
 
 /* Exit handlers run in reverse order, and HDF5 may have registered its own since the last call. */

@@ -46,6 +46,7 @@ static int after_init(int class) {
          * and that must still count as an early look, or it would wait for itself. */
         read_routes();
         rank_process = getpid();
+        watch_for_error_exit();
         check_early_looks();
         enter_job();
         check_early_reads();

@@ -124,13 +124,17 @@ static int open_same_version(struct file *file, MPI_Comm comm, const char *path,
     return native.code;
 }
 
+static bool is_opened_by_hdf5(const struct file *file) {
+    return file->may_be_hdf5 && find_caller(file->opener, contains_hdf5);
+}
+
 /* An open that may create the file is a save's if it cannot read, or if it is a library's that begins afresh. */
 static bool may_restart(const struct file *file, int mode, enum clobber clobber) {
     /* PnetCDF's second handle belongs to an open that has been let through. */
     if (file->is_for_independent_mode) return false;
     if (!(mode & MPI_MODE_CREATE)) return !(mode & MPI_MODE_WRONLY) && clobber == NO_CLOBBER;
     if (mode & (MPI_MODE_WRONLY | MPI_MODE_EXCL) || file->is_created_by_pnetcdf) return false;
-    return !(file->may_be_hdf5 && find_caller(file->opener, contains_hdf5));
+    return !is_opened_by_hdf5(file);
 }
 
 int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
@@ -152,6 +156,7 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         .is_written_by_mpi = is_written,
         .is_opened_again = file->is_main_handle,
         .is_update = file->route.is_update,
+        .is_by_library = !(file->mode & MPI_MODE_RDONLY) && (file->is_main_handle || is_opened_by_hdf5(file)),
         .may_restart = may_restart(file, mode, clobber),
         .needs_short_path = NEEDS_SHORT_PATH,
         .clobber = clobber,

@@ -30,7 +30,7 @@ enum clobber { NO_CLOBBER, TRUNCATE, REMOVE };
 struct path_request {
     uint64_t job;
     bool is_whole_job, writes, creates, is_exclusive, deletes, is_written_by_mpi, is_opened_again;
-    bool is_update, may_restart;
+    bool is_update, is_by_library, may_restart;
     bool needs_short_path;
     enum clobber clobber;
 };

@@ -290,6 +290,8 @@ bool has_freed_room(int descriptor);
 extern _Atomic bool is_aborting;
 /* Called at each open for writing. */
 void watch_for_exit(void);
+/* Has an exit with another status than 0 put the files in doubt whose last close may have been an exception's. */
+void watch_for_error_exit(void);
 /* A program is ENDING within MPI_Finalize, or an exit with status 0. Within any other exit it is FAILING. */
 enum program_end { GOING_ON, ENDING, FAILING } program_end(void);
 

@@ -61,6 +61,7 @@ static int open_core(struct file *file, const char *name, bool is_a_copy, enum c
     struct mode mode = read_mode(file->mode, clobber);
     mode.job = file->job;
     mode.is_update = file->route.is_update;
+    mode.is_pnetcdf = file->is_main_handle;
     mode.is_whole_job = on_all_ranks(file->comm, is_whole_job(file->comm));
     /* HDF5 may be behind a profiler, or be linked into a program that also opens files by itself. If such an
      * open is taken for HDF5's, that only costs time and room. */

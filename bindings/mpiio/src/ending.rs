@@ -1,4 +1,4 @@
-//! Learning that the job has *ended well*: that all its ranks have finalized, and exit with 0. Provisional saves,
+//! Learning that the job has *ended well*: that all its ranks have finalized, and exit with 0. Files in doubt,
 //! deletions and unfinished files all wait for that. `shim/core.h` declares this.
 //!
 //! A rank's status is known only after `MPI_Finalize`, and servers give the ranks no directory to meet in. So a
@@ -7,14 +7,19 @@
 
 #![allow(unsafe_code)]
 
+use std::ffi::{CStr, OsStr, c_char};
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::unix::ffi::OsStrExt;
+use std::sync::mpsc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
 use sheaf_core::timeouts;
 use sheaf_export::c_function;
 use sheaf_file::Comm;
+use sheaf_net::os::thread_builder;
+use sheaf_paths::Place;
 
 use crate::error::Class;
 use crate::hub::{Endpoint, is_one_machine, listening_ip, random_bytes};
@@ -137,11 +142,48 @@ extern "C" fn ending_prepare(job: MpiComm) {
     let tree = Tree::connect(job);
     if tree.is_none() && job.rank == 0 {
         say("the ranks cannot connect to each other, so nothing will show that the job has ended well. The \
-             files that it has partly rewritten or has deleted stay as after a crash. SHEAF_INTERFACE \
+             files that it has in doubt or has deleted stay as after a crash. SHEAF_INTERFACE \
              chooses the network"
             .into());
     }
     *WITNESSES.lock() = tree.map_or(Witnesses::Unreachable, Witnesses::Connected);
+}
+
+#[c_function]
+unsafe extern "C" fn ending_by_rename(new: *const c_char, job: u64) {
+    // SAFETY: the C library has just taken it for a terminated string.
+    let Some(place) = Place::of(unsafe { CStr::from_ptr(new) }.to_bytes()) else { return };
+    // After an error the file stays in doubt until the job has ended well.
+    sheaf_paths::note_rename(&place, job).ok();
+}
+
+#[c_function(on_panic = false)]
+unsafe extern "C" fn ending_of_directory(dir: *const c_char) -> bool {
+    // SAFETY: as above.
+    let dir = OsStr::from_bytes(unsafe { CStr::from_ptr(dir) }.to_bytes());
+    sheaf_paths::clear_for_removal(dir.as_ref())
+}
+
+#[c_function]
+extern "C" fn ending_with_error() {
+    if !sheaf_file::awaits_error_exit() && !sheaf_paths::awaits_error_exit() {
+        return;
+    }
+    let (done, has_ended) = mpsc::channel::<()>();
+    let put_in_doubt = move || {
+        let _done = done;
+        let unmarked =
+            "an exception may have closed it in the middle of a save, and that cannot be noted";
+        for (file, error) in sheaf_paths::end_with_error() {
+            say(format!("check {file}: {unmarked}: {}", error.message.unwrap_or_default()));
+        }
+        for (file, error) in sheaf_file::end_with_error() {
+            say(format!("check {file}: {unmarked}: {}", error.message));
+        }
+    };
+    if thread_builder().spawn(put_in_doubt).is_ok() {
+        has_ended.recv_timeout(timeouts::ERROR_EXIT).ok();
+    }
 }
 
 #[c_function]

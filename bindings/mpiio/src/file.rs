@@ -34,6 +34,8 @@ pub struct Mode {
     pub is_whole_job: bool,
     /// Whether `SHEAF_UPDATES` matches it.
     pub is_update: bool,
+    /// Whether PnetCDF opens it.
+    pub is_pnetcdf: bool,
     /// A random name that the processes of this job have agreed on through MPI, or zero.
     pub job: u64,
 }
@@ -74,7 +76,16 @@ impl File {
         let by_path = crate::routes::is_stored_by_name(&name);
         let may_restart = mode.reads && !(is_hdf5 || truncate || exclusive);
         let flags = OpenFlags { create, exclusive, truncate, by_path, is_hdf5, may_restart };
-        let options = OpenOptions { writes, flags, job, is_whole_job, is_update, connect_holders };
+        let is_by_library = is_hdf5 || mode.is_pnetcdf;
+        let options = OpenOptions {
+            writes,
+            flags,
+            job,
+            is_whole_job,
+            is_update,
+            is_by_library,
+            connect_holders,
+        };
         let opened = OpenFile::open(comm, name.clone(), options, common);
         // After any other error the store may not answer, and a second wait would only delay that error.
         let has_answered = opened.as_ref().err().is_none_or(|it| it.status == Status::NotCommitted);

@@ -6,10 +6,10 @@ use sheaf_local::options::LocationOption;
 
 use crate::files::file_name;
 
-/// Let jobs open a file that an MPI-IO job has left half rewritten, or has deleted
+/// Let jobs open a file that an MPI-IO job has left in doubt, or has deleted
 ///
 /// Until such a job ends well, other jobs cannot open the file. If it has died, this keeps the file
-/// as it is. To go back to the last whole version instead, see `sheaf rm --after`.
+/// as it is. To go back to a version that the refusal names instead, see `sheaf rm --after`.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  sheaf accept history.nc")]
 pub struct Args {

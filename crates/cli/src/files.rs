@@ -97,7 +97,7 @@ struct ListedCheckpoint {
     /// Why it does not expire.
     #[serde(skip_serializing_if = "Option::is_none")]
     pinned: Option<Pin>,
-    /// Whether its close through MPI-IO has overwritten only a part of an earlier save.
+    /// Whether its close through MPI-IO is one of several that may have made up a save.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     partly_rewritten: bool,
     report: Report,
@@ -176,7 +176,10 @@ impl ListedCheckpoint {
             stored: kept.declared.saturating_sub(kept.report.shrinkage),
             committed: humantime::format_rfc3339_seconds(show::date(kept.time)).to_string(),
             pinned: kept.pin,
-            partly_rewritten: kept.may_be_mixed(),
+            partly_rewritten: kept
+                .save
+                .as_ref()
+                .is_some_and(|save| save.is_in_doubt && save.has_unclean_close),
             report: *kept.report.clone(),
             arrays_unreadable: contents.as_ref().err().map(|why| why.message.clone()),
             contents: contents.unwrap_or_default(),
@@ -237,7 +240,7 @@ impl ListedFile {
         if numbers.is_empty() {
             return Ok(());
         }
-        write!(formatter, "\n{} {numbers}: only partly rewritten, so may mix two saves", self.name)
+        write!(formatter, "\n{} {numbers}: saved in several opens, so may mix two saves", self.name)
     }
 
     /// Shows each list of arrays once, under the checkpoints that have it, and then their attributes.
@@ -314,9 +317,8 @@ impl Remove {
         let _spinner = show::spinner("Removing");
         let CommandClient { runtime, store, .. } = &client;
         if let Some(number) = self.after {
-            runtime.block_on(store.go_back(&self.file, Checkpoint(number)))?;
-            runtime.block_on(store.settle_chosen(&self.file));
-            return Ok(());
+            runtime.block_on(store.settle_chosen(&self.file, Checkpoint(number)));
+            return Ok(runtime.block_on(store.go_back(&self.file, Checkpoint(number)))?);
         }
         if let Some(number) = self.checkpoint {
             return Ok(runtime.block_on(store.remove_one(&self.file, Checkpoint(number)))?);

@@ -153,11 +153,15 @@ impl<'a> Attempt<'a> {
         self.file_policy.map_or(self.policy.keep, |policy| policy.keep.get())
     }
 
+    /// Its job's `SHEAF_KEEP_EVERY`.
+    pub fn keep_every(&self) -> Option<std::num::NonZero<u64>> {
+        let cluster = &self.context.cluster;
+        cluster.folder.map_or(cluster.keep_every, |options| options.keep_every)
+    }
+
     /// The pin that a checkpoint gets if the attempt commits it under this `number`.
     pub fn pin_at_save(&self, number: Checkpoint) -> Option<Pin> {
-        let cluster = &self.context.cluster;
-        let keep_every = cluster.folder.map_or(cluster.keep_every, |options| options.keep_every);
-        Pin::at_save(number, keep_every)
+        Pin::at_save(number, self.keep_every())
     }
 
     /// Servers that nothing may be written to.

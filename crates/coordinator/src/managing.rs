@@ -125,8 +125,7 @@ impl Attempt<'_> {
         if let Some(reason) = loss {
             return Err(Status::PeerLost.because(reason));
         }
-        context.backend.remove(context, file, Some(number), Some(&seen)).await?;
-        Box::pin(context.settle_chosen(file)).await;
-        Ok(())
+        Box::pin(context.settle_chosen(file, number)).await;
+        context.backend.remove(context, file, Some(number), Some(&seen)).await
     }
 }

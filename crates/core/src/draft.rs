@@ -319,9 +319,11 @@ impl DraftStart<'_> {
         let of_job = current.and(shared.draft.as_ref()).and_then(|record| record.lineage);
         let attempt = base.map(|base| base.attempt);
         let writer = self.job.filter(|job| job.writes);
+        let before = visible.or(unknown.as_ref()).or(base);
+        let begin_save = |job: JobDraft| DraftSave::begin(before, inherited.is_none(), job.id);
         let record = DraftRecord {
             base: DraftBase { number, attempt, closes: 0, is_deleted },
-            save: writer.map(|job| DraftSave::begin(inherited, job.id)).unwrap_or_default(),
+            save: writer.map(begin_save).unwrap_or_default(),
             committed: inherited.map_or(Checkpoint(0), |_| FIRST_REVISION),
             is_synced: false,
             is_abandoned: false,
@@ -343,7 +345,7 @@ impl DraftStart<'_> {
             return Err(base.refusal_as_deleted(self.real));
         }
         if is_another(base.awaited_job()) {
-            return Err(base.refusal_as_provisional(self.real));
+            return Err(base.refusal_as_in_doubt(self.real));
         }
         Ok(())
     }
@@ -547,7 +549,7 @@ impl File {
         if let Some(record) = self.draft.as_mut().filter(is_news) {
             record.base = base;
             record.committed = revision;
-            record.save.is_uncommitted &= record.save.to_commit().as_deref() != save;
+            record.save.note_commit(save);
         }
     }
 

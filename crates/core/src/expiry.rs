@@ -2,7 +2,7 @@
 //!
 //! - A checkpoint expires only under enough newer ones that are whole, or under a whole one that
 //!   [replaces](KeptCheckpoint::replaces) it.
-//! - Under a [provisional](crate::provisional) one the last whole version stays, however few are to be kept.
+//! - The versions that are kept for [a doubt](crate::provisional) stay, however few are to be kept.
 //! - One that is [pinned](Pin) neither expires nor counts as one of those that are kept.
 
 use std::fmt;
@@ -11,6 +11,7 @@ use std::num::NonZero;
 use serde::{Deserialize, Serialize};
 
 use crate::Checkpoint;
+use crate::provisional::Earlier;
 use crate::records::KeptCheckpoint;
 
 /// Why a checkpoint does not expire.
@@ -67,17 +68,22 @@ pub struct Expiry {
     wanted: u32,
     /// The numbers from this one on have been replaced by a checkpoint that is whole.
     replaced_from: Checkpoint,
+    /// These stay in any case.
+    spared: Earlier,
 }
 
 impl Expiry {
     /// The rule for a file that is to `keep` so many. It holds only if the checkpoint just `committed` is whole.
     pub fn new(keep: u32, committed: &KeptCheckpoint) -> Self {
-        let keep = keep.max(committed.least_keep());
         let counted = u32::from(committed.pin.is_none());
-        Self { wanted: keep.saturating_sub(counted), replaced_from: committed.first_number() }
+        Self {
+            wanted: keep.saturating_sub(counted),
+            replaced_from: committed.first_number(),
+            spared: committed.spares(),
+        }
     }
 
-    /// Whether enough are kept, so that all older ones expire unless they are pinned or unknown.
+    /// Whether enough are kept, so that all older ones expire unless they are pinned, spared or unknown.
     pub fn has_enough(&self) -> bool {
         self.wanted == 0
     }
@@ -86,7 +92,7 @@ impl Expiry {
     pub fn expires(&mut self, number: Checkpoint, condition: Condition) -> bool {
         match condition {
             Condition::Unknown | Condition::Pinned => false,
-            _ if self.has_enough() || number >= self.replaced_from => true,
+            _ if self.has_enough() || number >= self.replaced_from => !self.spared.has(number),
             Condition::Incomplete => false,
             Condition::Whole(first) => {
                 self.wanted -= 1;

@@ -15,7 +15,7 @@ use sheaf::drafts::{Draft, DraftTicket, FIRST_REVISION, FileName, MAX_DEPTH, Ope
 use sheaf::{Piece, RankMemory, SheafError, Status};
 use sheaf_core::draft::{Stage, Writers};
 use sheaf_core::open_file::Edit;
-use sheaf_core::provisional::Edits;
+use sheaf_core::provisional::{Edits, Verdict};
 
 use crate::access::{Access, AccessRuns};
 use crate::buffer::WriteBuffer;
@@ -54,8 +54,10 @@ pub struct OpenOptions {
     pub job: u64,
     /// Whether all those processes take part.
     pub is_whole_job: bool,
-    /// Whether each close stands by itself, so that none is provisional.
+    /// Whether each close stands by itself, so that none leaves the file in doubt.
     pub is_update: bool,
+    /// Whether HDF5 or PnetCDF opens it.
+    pub is_by_library: bool,
     /// How the ranks reach each other once they hold collective writes.
     pub connect_holders: ConnectHolders,
 }
@@ -667,9 +669,19 @@ impl OpenDraft {
         let edits = edits.of_all(comm);
         let owned = self.take_owned();
         let committed = self.stored.session.with_copiers(comm, |copiers| {
-            owned.map_or(Ok(()), |draft| self.commit_close(draft, declared, &edits, copiers))
+            let commit = |draft| self.commit_close(draft, declared, &edits, copiers);
+            owned.map_or(Ok(Verdict::Whole), commit)
         });
-        comm.agree(committed).inspect_err(|_| self.share_failure(comm))
+        self.conclude_close(comm, committed)
+    }
+
+    /// Collective. Gives all ranks the outcome of a close, which the one that has `committed` it knows.
+    fn conclude_close(&self, comm: Comm, committed: Result<Verdict>) -> Result<()> {
+        let may_be_cut_short = matches!(committed, Ok(Verdict::MayBeCutShort));
+        comm.agree(committed.map(drop)).inspect_err(|_| self.share_failure(comm))?;
+        // Any one of them may be the first to exit with an error, and its launcher then kills the others.
+        endings::note_close(&self.name, self.job_draft().id, comm.any(may_be_cut_short));
+        Ok(())
     }
 
     /// As [`Self::commit_and_end`], for the ranks of `comm`, but the open goes on. A member leaves
@@ -678,12 +690,12 @@ impl OpenDraft {
         let edits = edits.of_all(comm);
         let committed = self.stored.session.with_copiers(comm, |copiers| {
             if comm.rank > 0 {
-                return Ok(());
+                return Ok(Verdict::Whole);
             }
             let (second, _) = self.join_again(false)?;
             self.commit_close(second, declared, &edits, copiers)
         });
-        comm.agree(committed).inspect_err(|_| self.share_failure(comm))
+        self.conclude_close(comm, committed)
     }
 
     /// Commits the draft, which must have been synced, as the next checkpoint of the `other` file. That
@@ -823,21 +835,21 @@ impl OpenDraft {
         declared: u64,
         edits: &Edits,
         copiers: Copiers,
-    ) -> Result<()> {
-        let edits = Some(edits).filter(|_| !self.options.is_update);
-        let closes = self.commit(draft, declared, edits, copiers)?;
-        endings::note_commit(&self.name, self.job_draft().id, closes);
-        Ok(())
+    ) -> Result<Verdict> {
+        let edits = Edits { is_by_library: self.options.is_by_library, ..edits.clone() };
+        let edits = Some(&edits).filter(|_| !self.options.is_update);
+        let verdict = self.commit(draft, declared, edits, copiers)?;
+        endings::note_commit(&self.name, self.job_draft().id, verdict);
+        Ok(verdict)
     }
 
-    /// Gives how many closes in a row have been provisional.
     fn commit(
         &self,
         mut draft: Draft,
         declared: u64,
         edits: Option<&Edits>,
         copiers: Copiers,
-    ) -> Result<u64> {
+    ) -> Result<Verdict> {
         let outcome = self.stored.session.close(&mut draft, declared, edits, copiers);
         if outcome.is_ok() && self.options.flags.by_path {
             looks::show(self.stored.session, &self.name);

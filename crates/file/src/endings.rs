@@ -7,15 +7,15 @@ use parking_lot::Mutex;
 use sheaf::SheafError;
 use sheaf::drafts::{FileName, RunId};
 use sheaf_core::AttemptId;
-use sheaf_core::provisional::{Mark, notice};
+use sheaf_core::provisional::{Mark, Verdict, notice};
 
-use crate::session::session;
+use crate::session::{existing_session, session};
 use crate::{Result, looks};
 
 /// What the job's good end is to do to one file.
 #[derive(Clone, Copy)]
 pub enum Undecided {
-    /// Let the provisional save or the deletion stand that it has made under this name for its drafts.
+    /// Let the save or the deletion stand that it has made under this name for its drafts.
     Change(RunId),
     /// Note that this unfinished file is newer than that checkpoint of the real one.
     Unfinished(Option<AttemptId>),
@@ -27,17 +27,43 @@ pub fn remember(file: &FileName, undecided: Undecided) {
     UNDECIDED.lock().insert(file.clone(), undecided);
 }
 
-/// Follows a commit by the `job`, after which so many `closes` in a row have been provisional.
-pub fn note_commit(file: &FileName, job: RunId, closes: u64) {
+/// Follows a commit by the `job`, on the rank that has made it.
+pub fn note_commit(file: &FileName, job: RunId, verdict: Verdict) {
     static TOLD_OF: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
-    if closes == 0 {
+    if verdict != Verdict::InDoubt {
         UNDECIDED.lock().remove(file);
         return;
     }
     remember(file, Undecided::Change(job));
-    if closes == 1 && TOLD_OF.lock().insert(job.0) {
+    if TOLD_OF.lock().insert(job.0) {
         std::io::stderr().write_all(format!("sheaf: {}\n", notice(file)).as_bytes()).ok();
     }
+}
+
+/// The files that an error exit would put in doubt, each with the name of the job's drafts. The newest is last.
+static MAY_BE_CUT_SHORT: Mutex<Vec<(FileName, RunId)>> = Mutex::new(Vec::new());
+
+/// Follows a close by the `job`, on each of its ranks.
+pub fn note_close(file: &FileName, job: RunId, may_be_cut_short: bool) {
+    let mut files = MAY_BE_CUT_SHORT.lock();
+    files.retain(|(_, other)| *other != job);
+    files.extend(may_be_cut_short.then(|| (file.clone(), job)));
+}
+
+/// Whether [`end_with_error`] has anything to do.
+pub fn awaits_error_exit() -> bool {
+    MAY_BE_CUT_SHORT.try_lock().is_none_or(|files| !files.is_empty())
+}
+
+/// Follows an error exit of this process. Gives the files that could not be told of it.
+pub fn end_with_error() -> Vec<(FileName, SheafError)> {
+    let files = std::mem::take(&mut *MAY_BE_CUT_SHORT.lock());
+    let Some(session) = existing_session() else { return Vec::new() };
+    let try_one = |(file, job)| {
+        let noted = session.wait(session.store().note_failure(job, &file));
+        noted.err().map(|error| (file, error))
+    };
+    files.into_iter().rev().filter_map(try_one).collect()
 }
 
 pub fn is_undecided(file: &FileName) -> bool {

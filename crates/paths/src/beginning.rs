@@ -49,8 +49,10 @@ pub struct Request {
     pub is_written_by_mpi: bool,
     /// Whether a library may add a handle later, which must find the same version.
     pub is_opened_again: bool,
-    /// Whether each close stands by itself, so that none is provisional.
+    /// Whether each close stands by itself, so that none leaves the file in doubt.
     pub is_update: bool,
+    /// Whether HDF5 or PnetCDF opens it.
+    pub is_by_library: bool,
     /// Whether the program may be about to read its last save. Only the leader's counts.
     pub may_restart: bool,
     /// Whether the MPI has OMPIO, which overruns a buffer with a long path.

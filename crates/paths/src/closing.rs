@@ -381,9 +381,11 @@ fn settle_beside_copy(
 }
 
 pub fn retire_copy(place: &Place, job: u64, draft: &mut Draft) -> Result<()> {
-    let saved = place.version()?.filter(|_| draft.edits != Edits::default());
+    let saved = place.version()?.filter(|_| draft.edits.are_any());
     let counted = saved
-        .map(|new| provisional::count(place, job, draft, &place.previous(job), new))
+        .map(|new| {
+            provisional::count(place, job, draft, &place.previous(job), (&place.file(), new))
+        })
         .transpose()?;
     let original = match draft.copy {
         Some(PreviousCopy::Original(version)) => Some(version),
@@ -430,7 +432,7 @@ fn commit(place: &Place, draft: &mut Draft, is_last: bool, own: &Own) -> Result<
     let counts = is_last && place.version()?.is_none_or(|found| Some(found) == draft.base);
     let old = if has_failed_in_place { place.previous(own.job) } else { place.file() };
     let counted = counts
-        .then(|| provisional::count(place, own.job, draft, &old, committed.version))
+        .then(|| provisional::count(place, own.job, draft, &old, (&entry, committed.version)))
         .transpose()?;
     let previous = place.note(draft.id, Note::Previous);
     let kept =

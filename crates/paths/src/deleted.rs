@@ -7,13 +7,15 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 
+use sheaf_core::provisional::ONLY_LIKELY;
+
 use crate::endings::{self, Undecided};
 use crate::entry::Entry;
 use crate::error::{Error, ErrorKind, Result, if_present, may_pass};
 use crate::place::{Listed, Note, Place, random};
 use crate::previous::quoted;
 use crate::record::Locked;
-use crate::{guard, kept};
+use crate::{doubt, guard, kept};
 
 /// The number under which a `job` keeps what it deletes. Zero would stand for every job that has no name.
 fn owner(job: u64) -> u64 {
@@ -94,12 +96,15 @@ pub fn kept_by_another(place: &Place, job: u64) -> Option<PathBuf> {
 /// Fails an open for reading, if these `notes` show that another job has deleted the file.
 pub fn check(place: &Place, job: u64, notes: &[Listed]) -> Result<()> {
     let Some((number, version)) = find(place, job, notes)? else { return Ok(()) };
-    // What that job has deleted may have been provisional, and a whole version comes first.
-    let whole = place.kept(number, Note::Whole);
-    let doubt = match whole.is_file() {
-        true => format!(" It may mix two saves, and the last whole version is {}.", quoted(&whole)),
-        false => String::new(),
-    };
+    // What that job has deleted may have been in doubt. Once it is back, the next open offers the other versions.
+    let mut doubt = String::new();
+    if kept::exists(place, number, Note::Whole)? {
+        doubt += " It may mix two saves.";
+        for (earlier, is_certain) in doubt::kept_versions(place, number) {
+            let standing = if is_certain { "is certain to be a whole save" } else { ONLY_LIKELY };
+            doubt += &format!(" {} {standing}.", quoted(&earlier));
+        }
+    }
     let (version, file) = (quoted(&version), quoted(&place.file()));
     Err(ErrorKind::Conflict.because(format!(
         "another job has deleted it and has not ended well.{doubt} Once that job has ended: to do without \

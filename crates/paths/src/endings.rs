@@ -1,31 +1,32 @@
 //! What this process has left undecided beside ordinary files, until its job has ended well.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::io;
-use std::path::PathBuf;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use crate::entry::Version;
 use crate::error::{Error, outlast_faults};
-use crate::kept;
-use crate::place::{Note, Place};
-use crate::unfinished;
+use crate::place::{INCOMPLETE, Listed, Note, Place};
+use crate::{doubt, kept, replaced, trail, unfinished};
 
 /// What the job's good end is to do beside one file.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Undecided {
-    /// Let its provisional save stand.
+    /// Settle its doubt.
     Save,
     /// Remove what it has deleted.
     Deletion,
     /// Note that this draft is newer than the file, if that still has the version of this [digest](Version::digest).
     Unfinished(u64, Option<u64>),
-    /// Remove what it has kept in case it went on with a save. No other job depends on this.
+    /// Remove the note of its closes. No other job depends on this.
     Tidying,
 }
 
-/// With each file's path, and the job's name.
-type List = BTreeMap<(PathBuf, u64, Undecided), Place>;
+/// With each file's [identity](Place::identity), and the job's name. A path may lead to several directories in turn.
+type List = BTreeMap<(u64, u64, Undecided), Place>;
 
 fn list() -> MutexGuard<'static, List> {
     static LIST: Mutex<List> = Mutex::new(BTreeMap::new());
@@ -33,11 +34,11 @@ fn list() -> MutexGuard<'static, List> {
 }
 
 pub fn remember(place: &Place, job: u64, undecided: Undecided) {
-    list().entry((place.path.clone(), job, undecided)).or_insert_with(|| place.clone());
+    list().entry((place.identity(), job, undecided)).or_insert_with(|| place.clone());
 }
 
 pub fn forget(place: &Place, job: u64, undecided: Undecided) {
-    list().remove(&(place.path.clone(), job, undecided));
+    list().remove(&(place.identity(), job, undecided));
 }
 
 /// The files that this process has deleted, whose room a write may need.
@@ -70,12 +71,50 @@ fn decide(place: &Place, job: u64, undecided: Undecided) -> io::Result<()> {
             let is_newer = place.version()?.map(Version::digest) == digest;
             return if is_newer { unfinished::note(place, draft) } else { Ok(()) };
         }
-        Undecided::Deletion => return kept::remove(place, job, Note::Deleted).map(drop),
-        Undecided::Save => _ = kept::remove(place, job, Note::Whole)?,
-        // The process that has made the provisional close decides on that.
+        Undecided::Deletion => _ = kept::remove(place, job, Note::Deleted)?,
+        Undecided::Save => doubt::settle(place, job)?,
+        // The process that has put the file in doubt decides on that.
         Undecided::Tidying if kept::exists(place, job, Note::Whole)? => return Ok(()),
-        Undecided::Tidying => {}
+        Undecided::Tidying => return place.note(job, Note::Save).remove(),
     }
-    kept::remove(place, job, Note::Older)?;
-    place.note(job, Note::Save).remove()
+    if place.is_missing() { remove_versions(place) } else { Ok(()) }
+}
+
+/// Removes all that any job has kept of a file whose program wants it gone, but for what another has in doubt.
+fn remove_versions(place: &Place) -> io::Result<()> {
+    replaced::remove_all(place);
+    kept::free_room(place);
+    let mut marks = place.list_notes()?;
+    marks.retain(|listed| listed.note == Note::Marked);
+    marks.iter().try_for_each(|listed| listed.entry.remove())
+}
+
+/// Follows a program's `rmdir` of `dir` that has failed. If only what is kept of removed files is in the way, this
+/// removes that, and says so.
+pub fn clear_for_removal(dir: &Path) -> bool {
+    let clear = || {
+        let Some(any) = Place::at(&dir.join("any")) else { return Ok(false) };
+        if any.dir.list()? != [INCOMPLETE] {
+            return Ok(false);
+        }
+        for name in any.incomplete_dir().list()? {
+            let Some(file) = name.as_bytes().strip_prefix(b".") else { continue };
+            let place = any.neighbour(OsStr::from_bytes(file));
+            // A trail's link is no directory.
+            for Listed { number, note, entry } in place.list_notes().unwrap_or_default() {
+                match note {
+                    Note::Whole | Note::Likely | Note::Older | Note::Deleted => {
+                        kept::remove(&place, number, note)?;
+                    }
+                    Note::Trail => trail::remove_all(&place, number)?,
+                    Note::Save => entry.remove()?,
+                    _ => {}
+                }
+            }
+            remove_versions(&place).ok();
+            place.remove_empty_dirs();
+        }
+        io::Result::Ok(any.incomplete_dir().status()?.is_none())
+    };
+    clear().unwrap_or(false)
 }

@@ -47,6 +47,16 @@ impl Version {
         (self.size, self.modified) == (other.size, other.modified)
     }
 
+    /// The same for all versions that [may be copies](Self::may_be_copy_of) of each other.
+    pub fn digest_of_copies(self) -> u64 {
+        Self { inode: 0, ..self }.digest()
+    }
+
+    /// When it was last changed.
+    pub fn time(self) -> (i64, i64) {
+        self.modified
+    }
+
     /// The same in every process.
     pub fn digest(self) -> u64 {
         xxh3_64(&encode(&self))

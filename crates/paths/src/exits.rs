@@ -50,7 +50,16 @@ pub fn finalize(job: Comm) {
     let path = PathBuf::from(OsString::from_vec(bytes.into_iter().map(|it| it as u8).collect()));
     if !job.any(!has_version(&path, draft)) {
         JOB_MEETING.get_or_init(|| {
-            (path, Close { draft, rank: job.rank, ranks: job.size, is_whole_job: true })
+            (
+                path,
+                Close {
+                    draft,
+                    rank: job.rank,
+                    ranks: job.size,
+                    is_whole_job: true,
+                    outlasts_job: false,
+                },
+            )
         });
     }
 }
@@ -60,7 +69,11 @@ pub fn finalize(job: Comm) {
 fn best_meeting_place() -> Option<(bool, PathBuf, u64)> {
     let mut best = None;
     for (path, close) in replaced::remembered() {
-        if close.rank != 0 || close.is_whole_job || !has_version(&path, close.draft) {
+        if close.rank != 0
+            || close.is_whole_job
+            || close.outlasts_job
+            || !has_version(&path, close.draft)
+        {
             continue;
         }
         if !is_on_local_disk(&path).unwrap_or(true) {
@@ -80,7 +93,7 @@ pub fn exit_with_success() {
     outdated::forget_all();
     reading::forget_all_descriptors();
     let meeting = JOB_MEETING.get().and_then(|(path, job)| Some((Place::at(path)?, *job)));
-    for (place, close) in replaced::take_closes() {
+    for (place, close) in replaced::take_closes().filter(|(_, close)| !close.outlasts_job) {
         let is_gone = matches!(place.replaced(close.draft).status(), Ok(None));
         if !is_gone && !is_last_to_come(&place, close, OF_CLOSE) {
             continue;

@@ -2,13 +2,14 @@
 
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, PoisonError};
 use std::time::Instant;
 
 use sheaf_core::timeouts;
 
 use crate::entry::Status;
-use crate::place::Place;
+use crate::place::{Place, free_bytes};
 use crate::replaced::{self, Pointer};
 use crate::{earlier, endings, offspring, writers};
 
@@ -37,13 +38,14 @@ pub fn free_room_for_write(writing: BorrowedFd, is_rank: bool) -> bool {
         places.extend(written.ok().and_then(|path| Place::at(&path)));
         places.extend(Place::at(Path::new("any")));
     }
-    for place in places.iter().filter(|place| shares_disk(place, writing)) {
+    places.retain(|place| shares_disk(place, writing));
+    for place in &places {
         has_freed |= replaced::free_room(place) > 0;
     }
     // Another rank's removal may still be under way, and Lustre frees the room only afterwards.
     let is_room_coming = freed_at.is_some_and(|at| at.elapsed() < timeouts::PATH_ROOM_RETURN);
     if !has_freed && !is_room_coming {
-        has_freed = give_up_earlier_version(writing);
+        has_freed = give_up_earlier_version(writing) || give_up_deleted_version(&places, writing);
     }
     if has_freed {
         *freed_at = Some(Instant::now());
@@ -51,7 +53,16 @@ pub fn free_room_for_write(writing: BorrowedFd, is_rank: bool) -> bool {
     has_freed || is_room_coming
 }
 
-/// The last resort is the [`earlier`] versions of the files that this process has open. The copy of a
+/// A deleted file may be the only save, so it goes only if the write would fail again. Another rank may have freed
+/// room since this one's write has failed.
+fn give_up_deleted_version(places: &[Place], writing: BorrowedFd) -> bool {
+    static FREE_AT_LAST_TRY: AtomicU64 = AtomicU64::new(0);
+    let free = rustix::fs::fstatvfs(writing).map_or(0, |space| free_bytes(&space));
+    let has_grown = FREE_AT_LAST_TRY.swap(free, Ordering::Relaxed) < free;
+    has_grown || replaced::free_last_room(places) > 0
+}
+
+/// Then come the [`earlier`] versions of the files that this process has open. The copy of a
 /// file's previous version is never given up, since a crash would then leave no whole one.
 fn give_up_earlier_version(writing: BorrowedFd) -> bool {
     let mut open = writers::all().into_iter().filter(|(place, _)| shares_disk(place, writing));

@@ -187,13 +187,16 @@ impl Guard {
         }
         let (own, old) = (self.own(place)?, place.file().status()?);
         entry.inode = old.map_or(0, |old| old.version.inode);
-        let mut room = place.room()?.saturating_add(replaced::remove_all(place));
+        let mut room = place.room()?;
         let Some(old) = old.filter(|old| old.version.size > 0) else {
             entry.copy = Some(mark(place, entry, &own)?);
             return Ok(());
         };
         if old.room >= room {
-            room += replaced::free_room(place);
+            room += replaced::remove_all(place);
+        }
+        if old.room >= room {
+            room += replaced::free_needed_room(place, old.room - room + 1);
         }
         if old.room >= room {
             return Err(ErrorKind::NoSpace.because("there is no room for it"));

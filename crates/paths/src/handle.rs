@@ -12,7 +12,7 @@ use rustix::fs::OFlags;
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::comm::Comm;
 use sheaf_core::open_file::Edit;
-use sheaf_core::provisional::Edits;
+use sheaf_core::provisional::{Edits, Verdict};
 use sheaf_core::timeouts;
 use sheaf_fs::CheckedFile;
 
@@ -27,13 +27,14 @@ use crate::entry::{Status, Version};
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::guard::Guard;
 use crate::place::{Note, Place, random};
+use crate::provisional::Progress;
 use crate::reading::ReaderNote;
 use crate::record::{Access, Draft, Locked, Member, PreviousCopy, Record, Stage, Wait};
 use crate::rivals::{self, Own, conflict};
 use crate::undo::Undo;
 use crate::unfinished;
 use crate::writers::Writer;
-use crate::{kept, previous, provisional, replaced, survey};
+use crate::{previous, provisional, replaced, survey};
 
 /// How many handles this process has ended. Any of those may have committed or spoiled a draft that others share.
 static ENDS: AtomicU64 = AtomicU64::new(0);
@@ -182,6 +183,7 @@ impl Handle {
             has_changed: false,
             edits: Edits {
                 cut: (request.clobber != Clobber::Nothing).then_some(0),
+                is_by_library: request.is_by_library,
                 ..Edits::default()
             },
             is_update: request.is_update,
@@ -326,10 +328,6 @@ impl Handle {
             Edit::Resize(_) if is_change == 0 => Ok(()),
             Edit::Resize(_) if !will_be_refused => {
                 self.edits.resize(size);
-                if size == 0 && ranks.rank == 0 {
-                    // A new save begins, which needs the room of the one before the last.
-                    kept::remove(&self.place, self.job, Note::Older).ok();
-                }
                 self.prepare(comm, Access::Resize(size))
             }
             // To allocate space, MPI writes back what it reads.
@@ -830,22 +828,14 @@ impl Handle {
             }
             return Ok(Ended::default());
         }
-        let is_known = provisional::may_have_changed(&self.place);
-        let [has_changed, is_unsynced, has_lacked_room, is_known] =
-            comm.any_each([self.has_changed, self.is_unsynced, self.has_lacked_room, is_known]);
-        if has_changed {
-            provisional::note_change(&self.place);
-        }
+        let [has_changed, is_unsynced, has_lacked_room] =
+            comm.any_each([self.has_changed, self.is_unsynced, self.has_lacked_room]);
         let loss = comm.agree(self.loss().map_or(Ok(()), |kind| Err(kind.because(""))));
         let is_abort = ending == Ending::Abort;
         let undo = self.undo.take().filter(|_| is_abort);
         // Once the bytes are back, nothing is left to abort. Only the leader knows that.
         let ending = if undo.is_some() { Ending::Commit } else { ending };
-        let mut edits = (has_changed && !is_abort).then(|| self.edits.of_all(comm));
-        // Edits that are empty must stay so, or the close would count as one that has written.
-        if let Some(edits) = edits.as_mut().filter(|edits| **edits != Edits::default()) {
-            edits.is_jobs_first = self.is_whole_job && !is_known;
-        }
+        let edits = (has_changed && !is_abort).then(|| self.edits.of_all(comm));
         let undone = undo.map_or(Ok(()), |undo| undo.apply(&self.place));
         let changes = if let Err(Error { kind, .. }) = undone {
             Changes::Flawed(kind, "it was emptied in place, and its bytes could not be put back")
@@ -882,13 +872,16 @@ impl Handle {
             Ok([ended.has_kept_replaced.into(), ended.progress.is_some().into()])
         });
         ENDS.fetch_add(1, Ordering::Relaxed);
+        let mut may_be_cut_short = false;
         if let Ok([_, 1]) = left {
             let sent = comm.lead_with_bytes(|| Ok(encode(&ended.progress))).unwrap_or_default();
-            let progress = decode::<Option<_>>(&sent).unwrap_or_default();
-            progress.into_iter().for_each(|progress| provisional::remember(&self.place, progress));
+            if let Ok(Some(progress)) = decode::<Option<Progress>>(&sent) {
+                may_be_cut_short = progress.save.verdict() == Verdict::MayBeCutShort;
+                provisional::remember(&self.place, progress);
+            }
         }
         if let Ok([1, _]) = left {
-            replaced::remember(comm, &self.place, self.draft, self.is_whole_job);
+            replaced::remember(comm, &self.place, self.draft, self.is_whole_job, may_be_cut_short);
         }
         if let Err(error) = left {
             if self.is_unfinished && comm.rank == 0 {

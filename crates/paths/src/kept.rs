@@ -1,10 +1,11 @@
-//! The versions of a file that a job keeps until it has ended well.
+//! The versions of a file that a job keeps, in case it does not end well.
 //!
 //! | the note | keeps | if a write needs its room |
 //! | --- | --- | --- |
-//! | [`Note::Whole`] | the last whole version, while the file is [provisional](crate::provisional) | it stays |
-//! | [`Note::Older`] | what the job has emptied, once it opens the file again and may be adding to that save | it goes |
-//! | [`Note::Deleted`] | the file, which the job has [deleted](crate::deleted) | it goes |
+//! | [`Note::Whole`] | the last version that was not [in doubt](crate::doubt). Settling renames it to `.older` | it stays while the file is there and in doubt |
+//! | [`Note::Likely`] | the likeliest whole save since | the same |
+//! | [`Note::Older`] | what the job has deleted, if the save after that may be cut short | it goes |
+//! | [`Note::Deleted`] | the file, which the job has [deleted](crate::deleted) | it goes last |
 //!
 //! Each is a second name for a file that is there already, so keeping it copies nothing.
 
@@ -49,20 +50,51 @@ pub fn find(place: &Place, listed: &Listed) -> io::Result<Option<Entry>> {
     Ok(could_have_written(found.owner, &place.file(), &place.dir)?.then_some(kept))
 }
 
-/// Removes a version and its note, and gives the room that this frees.
-pub fn remove(place: &Place, job: u64, note: Note) -> io::Result<u64> {
-    let kept = place.kept(job, note);
-    let found = kept.status()?;
-    if found.is_some() {
-        kept.remove()?;
-    }
-    place.note(job, note).remove()?;
-    Ok(found.filter(|found| found.links == 1).map_or(0, |found| found.room))
+/// Removes a name, and gives the room that this frees.
+fn remove_name(kept: &Entry) -> io::Result<u64> {
+    let Some(found) = kept.status()? else { return Ok(0) };
+    kept.remove()?;
+    Ok(if found.links == 1 { found.room } else { 0 })
 }
 
-/// Removes those that yield to a write, whichever job has left them, and gives the room that they took.
+/// Removes a version and its note, and gives the room that this frees.
+pub fn remove(place: &Place, job: u64, note: Note) -> io::Result<u64> {
+    let mut freed = remove_name(&place.kept(job, note))?;
+    // These are the names to which it is moved when the file is settled.
+    for later in [Note::Older, Note::Likely].into_iter().filter(|_| note == Note::Whole) {
+        freed += remove_name(&place.kept(job, later))?;
+    }
+    place.note(job, note).remove()?;
+    Ok(freed)
+}
+
+/// Removes the versions that no refusal names, whichever job has left them, and gives the room that they took.
 pub fn free_room(place: &Place) -> u64 {
     let mut notes = place.list_notes().unwrap_or_default();
-    notes.retain(|listed| matches!(listed.note, Note::Older | Note::Deleted));
+    notes.retain(|listed| matches!(listed.note, Note::Whole | Note::Likely | Note::Older));
+    notes.retain(|listed| matches!(exists(place, listed.number, Note::Whole), Ok(false)));
     notes.iter().filter_map(|listed| remove(place, listed.number, listed.note).ok()).sum()
+}
+
+/// Removes versions of those of these files that have been deleted or removed, until that has freed some room, and
+/// gives that. The oldest file's go first, and a file's last undoubted version goes last.
+pub fn free_last_room(places: &[Place]) -> u64 {
+    let order = [Note::Deleted, Note::Likely, Note::Whole];
+    let mut versions = Vec::new();
+    for place in places.iter().filter(|place| place.is_missing()) {
+        let notes = place.notes().unwrap_or_default();
+        let time_of = |(job, note): &(u64, Note)| {
+            let kept = order.contains(note).then(|| place.kept(*job, *note))?;
+            Some(kept.version().ok()??.time())
+        };
+        let newest = notes.iter().filter_map(time_of).max();
+        for &(job, note) in &notes {
+            let rank = order.iter().position(|it| *it == note);
+            versions.extend(rank.map(|rank| ((newest, rank), place, job, note)));
+        }
+    }
+    versions.sort_by_key(|(turn, ..)| *turn);
+    let mut freed =
+        versions.into_iter().filter_map(|(_, place, job, note)| remove(place, job, note).ok());
+    freed.find(|room| *room > 0).unwrap_or(0)
 }

@@ -12,7 +12,7 @@
 //!   `previous` version. So is one that a close has committed while other handles can write.
 //! - A file that can have no draft is left to MPI, and its `guard` keeps such a copy. Without a copy, no write.
 //! - The version that a close has `replaced` stays for a while. A rank whose descriptor it has `outdated` is refused.
-//! - A `provisional` close, a `deleted` file and an `unfinished` one leave their `endings` to the job's exit.
+//! - A `provisional` close leaves its file in `doubt`. That, a `deleted` file and an `unfinished` one leave their `endings` to the job's exit.
 //! - `rivals` decides between jobs, and deals with what dead ones have left.
 //!
 //! Rank zero of an open is its *leader*, which alone changes directories.
@@ -27,6 +27,7 @@ mod debts;
 mod deleted;
 mod departures;
 mod descriptors;
+mod doubt;
 mod earlier;
 mod endings;
 mod entry;
@@ -57,6 +58,7 @@ mod routes;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod trail;
 mod undo;
 mod unfinished;
 mod wildcards;
@@ -66,7 +68,8 @@ pub use self::beginning::{Clobber, Request};
 pub use self::closing::{Ended, Ending, delete};
 pub use self::debts::Span;
 pub use self::deleted::{keep_before_delete, kept_by_another};
-pub use self::endings::{awaits_good_end, end_well};
+pub use self::doubt::{check_inode, note_rename};
+pub use self::endings::{awaits_good_end, clear_for_removal, end_well};
 pub use self::error::{Error, ErrorKind, Result};
 pub use self::exits::{exit_with_success, finalize};
 pub use self::full_disk::free_room_for_write;
@@ -75,6 +78,7 @@ pub use self::handle::{Alarm, Handle};
 pub use self::opening::{MpiFile, Opened, draft_path, is_open_in, open};
 pub use self::place::Place;
 pub use self::previous::{check_no_other_copy, why_missing};
+pub use self::provisional::{awaits_error_exit, end_with_error};
 pub use self::reading::name_readers;
 pub use self::rivals::leftovers;
 pub use self::routes::{Route, Routes};

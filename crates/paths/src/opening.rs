@@ -22,7 +22,7 @@ use crate::reading::{ReaderNote, Witness};
 use crate::record::{Draft, Locked, Member, Record, Stage};
 use crate::rivals::{self, conflict};
 use crate::survey::Survey;
-use crate::{earlier, guard, outdated, provisional, replaced, writers};
+use crate::{earlier, outdated, replaced, writers};
 
 const OUT_OF_REACH: &str = "some ranks do not find its draft. They should all give the same path";
 
@@ -103,9 +103,6 @@ struct Plan {
 /// If another job has not finished writing the file in place. Or if the file system fails, or other jobs
 /// replace the file, during every try to open it. Or if a writer can get neither a draft nor a copy.
 pub fn open(comm: Comm, place: &Place, request: Request, mpi: &mut dyn MpiFile) -> Result<Opened> {
-    if request.writes {
-        replaced::forget(place);
-    }
     let explain = |error: Error| error.explained(|why| format!("cannot open {place}: {why}"));
     let mut setbacks = Setbacks::default();
     for _ in 0..timeouts::PATH_READ_TRIES {
@@ -427,12 +424,10 @@ fn decide(
         }
         checked => checked?,
     }
-    if request.writes && request.clobber == Clobber::Nothing {
-        // After an error that version goes, like any other that has been replaced.
-        provisional::spare_emptied_version(place, guard::owner(request.job)).ok();
-    }
     let is_fault = |error: &io::Error| match error.kind() {
-        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => replaced::free_room(place) > 0,
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+            replaced::free_needed_room(place, 1) > 0
+        }
         _ => may_pass(error) && !place.lacks_dir(),
     };
     // However long a fault lasts, it is no reason to write without protection.
@@ -478,10 +473,6 @@ fn decide(
             locked.save()?;
         }
         Some(draft) => {
-            // This open's ranks have forgotten the replaced version, and would leave it at their exit.
-            if request.writes && (draft.writers == 0 || draft.stage == Stage::InPlace) {
-                replaced::remove_all(place);
-            }
             let draft = draft.clone();
             return Ok(Decision::Use(Box::new(Plan { locked, draft, is_new: false })));
         }

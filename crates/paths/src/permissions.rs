@@ -219,7 +219,7 @@ pub fn make_file_for_copy(entry: &Entry, model: &File) -> io::Result<File> {
 
 /// The user's own attributes, and the access control lists of NFS 4 and GPFS.
 fn is_copied(name: &[u8]) -> bool {
-    name.starts_with(b"user.") || name == b"system.nfs4_acl"
+    (name.starts_with(b"user.") && name != crate::trail::ATTRIBUTE) || name == b"system.nfs4_acl"
 }
 
 fn copy_attributes(from: &File, to: &File) -> io::Result<()> {

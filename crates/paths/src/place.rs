@@ -5,7 +5,9 @@
 //! | `NAME.DRAFT` | the draft, which MPI has open |
 //! | `NAME.JOB.previous` | a copy of the [previous](crate::previous) version, while the file is written in place |
 //! | `NAME.JOB.earlier` | an [earlier](crate::earlier) such copy. Its notes are `.NAME/JOB.earlier` and `.late` |
-//! | `NAME.JOB.whole`, `.older` and `.deleted` | a version that is [kept](crate::kept) until the job ends well. Its note has the same suffix |
+//! | `NAME.JOB.whole`, `.likely`, `.older` and `.deleted` | a version that a job has [kept](crate::kept). Its note has the same suffix |
+//! | `NAME.JOB.newest` | the copy that the user makes before going back to a version that is only likely |
+//! | `.TAG.trail` | the [trail](crate::trail) of a version in doubt. Its note is `.NAME/JOB.TAG.trail` |
 //! | `NAME.DRAFT.replaced` | the version that a close has [replaced](crate::replaced) |
 //! | `NAME.DRAFT.written` | the same, once it has been found changed. Only the user removes it |
 //! | `.NAME/DRAFT.blank` | a symbolic link: the draft's *note*, while the draft has no bytes of its own |
@@ -21,7 +23,8 @@
 //! | `.NAME/JOB.INODE.outdated` | a note that the job may have [outdated](crate::outdated) descriptors of that inode |
 //! | `.NAME/JOB.TAG.givenup` | a note that the job has left its save [unfinished](crate::unfinished), while the file had the version `TAG` |
 //! | `.NAME/DRAFT.previous` | the previous version, until the commit that replaces it is durable |
-//! | `.NAME/JOB.save` | how far the job has got with a [provisional](crate::provisional) save |
+//! | `.NAME/JOB.save` | what the job's [closes](crate::provisional) have been |
+//! | `.NAME/JOB.marked` | a note that a save of the file may take several opens |
 //! | `.NAME/DRAFT.newer` | a note that the draft is an [unfinished](crate::unfinished) save of a job that has ended well |
 //! | `.NAME/JOB.record`, `.lock` and `.new` | the job's [record](crate::record) |
 //!
@@ -31,6 +34,7 @@
 //! ceph-fuse never answers a lookup of the destination again. So each try has a `TAG` of its own, and
 //! such a name is used only if a listing has it.
 
+use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::hash::{BuildHasher, RandomState};
 use std::os::unix::ffi::OsStrExt;
@@ -85,9 +89,12 @@ pub(crate) enum Note {
     Save,
     Newer,
     GivenUp,
+    Likely,
+    Marked,
+    Trail,
 }
 
-const SUFFIXES: [(Note, &str); 24] = [
+const SUFFIXES: [(Note, &str); 27] = [
     (Note::Blank, "blank"),
     (Note::Unsynced, "unsynced"),
     (Note::Synced, "synced"),
@@ -112,6 +119,9 @@ const SUFFIXES: [(Note, &str); 24] = [
     (Note::Save, "save"),
     (Note::Newer, "newer"),
     (Note::GivenUp, "givenup"),
+    (Note::Likely, "likely"),
+    (Note::Marked, "marked"),
+    (Note::Trail, "trail"),
 ];
 
 /// A name that a listing of the hidden directory has shown.
@@ -251,16 +261,27 @@ impl Place {
         self.old_version(draft, ".written")
     }
 
-    /// The files of this directory that have a version which yields its room.
+    pub(crate) fn newest(&self, job: u64) -> Entry {
+        self.old_version(job, ".newest")
+    }
+
+    /// The file of this `name` in the same directory.
+    pub(crate) fn neighbour(&self, name: &OsStr) -> Self {
+        let path = self.path.with_file_name(name);
+        Self { given: path.clone(), path, link: None, ..self.clone() }
+    }
+
+    /// The files of this directory that have a version which may yield its room.
     pub(crate) fn neighbours_with_spare_versions(&self) -> io::Result<Vec<Self>> {
-        let neighbour = |name: &OsString| {
+        let suffixes = [REPLACED, ".older", ".deleted", ".whole", ".likely"];
+        let file_of = |name: OsString| {
             let without = |suffix: &str| name.as_bytes().strip_suffix(suffix.as_bytes());
-            let draft =
-                OsStr::from_bytes([REPLACED, ".older", ".deleted"].into_iter().find_map(without)?);
-            let path = self.path.with_file_name(Path::new(draft).file_stem()?);
-            Some(Self { given: path.clone(), path, link: None, ..self.clone() })
+            let draft = OsStr::from_bytes(suffixes.into_iter().find_map(without)?);
+            Path::new(draft).file_stem().map(OsStr::to_owned)
         };
-        Ok(self.incomplete_dir().list()?.iter().filter_map(neighbour).collect())
+        let files =
+            BTreeSet::from_iter(self.incomplete_dir().list()?.into_iter().filter_map(file_of));
+        Ok(files.iter().map(|name| self.neighbour(name)).collect())
     }
 
     pub(crate) fn draft_for_mpi(&self, draft: u64) -> OsString {

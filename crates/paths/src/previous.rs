@@ -17,9 +17,9 @@ use crate::error::{Error, ErrorKind, Result, if_present, insist, is_unusable_pla
 use crate::permissions::could_have_written;
 use crate::place::{INCOMPLETE, Listed, Note, Place};
 use crate::rivals::conflict;
-use crate::{deleted, earlier, guard, outdated, provisional, replaced, unfinished};
+use crate::{deleted, doubt, earlier, guard, outdated, replaced, unfinished};
 
-/// Fails if any job but this `job` has a copy, or has left the file provisional. It may then be torn.
+/// Fails if any job but this `job` has a copy, or has the file in doubt. It may then be torn.
 ///
 /// # Errors
 /// Also if that cannot be found out.
@@ -76,7 +76,7 @@ pub fn check_other_jobs(
             )));
         }
     }
-    provisional::check(place, job, &notes)
+    doubt::check(place, job, &notes)
 }
 
 /// Words the `error` for which no copy can be kept.

@@ -1,255 +1,281 @@
-//! [Provisional closes](sheaf_core::provisional) of an ordinary file.
+//! Counting the closes of an ordinary file, by [the rule on doubt](sheaf_core::provisional).
 //!
 //! Invariants:
-//! - The last whole version is [kept](crate::kept) durably before a provisional one can be opened by another job.
-//! - While it is kept, and the file is there, no other job opens the file or replaces it.
+//! - The file is in [doubt](crate::doubt) before a version that a marked file's close has made can be seen.
+//! - The file is marked while any job has a note [`Note::Marked`] of it.
 //!
 //! The closes of handles that overlap count as one, since the job's [copy](crate::previous) covers those.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{decode, encode};
-use sheaf_core::provisional::{OUT_OF_STEP, Phase, Save, Verdict, notice};
+use sheaf_core::provisional::{Keeps, Save, Verdict, notice};
 
 use crate::endings::{self, Undecided};
 use crate::entry::{Entry, Version};
-use crate::error::{ErrorKind, Result, if_present, insist, outlast_faults};
+use crate::error::{Error, Result, insist, outlast_faults};
 use crate::permissions::could_have_written;
 use crate::place::{Listed, Note, Place};
-use crate::previous::quoted;
-use crate::record::Draft;
-use crate::{guard, kept, replaced};
+use crate::record::{Draft, Locked};
+use crate::{doubt, kept, replaced, trail};
 
-/// For how many files a process remembers the job's last whole save.
-const MOST_REMEMBERED: usize = 64;
+/// For how many files a process remembers the job's closes.
+const MOST_REMEMBERED: usize = 1024;
+/// Tells a note's bytes from those that version 0.3.0 wrote under that name.
+const NOTE_FORMAT: &[u8] = b"closes 2\n";
 
-/// How far the job had got when it left the file at this version.
+/// What the job's closes had been when it left the file at this version.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
+    job: u64,
     version: Version,
-    save: Save,
+    pub save: Save,
 }
 
-/// A note would cost each ordinary save a write, so the ranks of a whole close remember it instead.
-static REMEMBERED: Mutex<VecDeque<(PathBuf, Progress)>> = Mutex::new(VecDeque::new());
+/// A note would cost each ordinary save a write, so the ranks of a close remember it. The newest is first.
+fn remembered() -> MutexGuard<'static, VecDeque<(PathBuf, Progress)>> {
+    static REMEMBERED: Mutex<VecDeque<(PathBuf, Progress)>> = Mutex::new(VecDeque::new());
+    REMEMBERED.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 pub fn remember(place: &Place, progress: Progress) {
-    let mut remembered = REMEMBERED.lock().unwrap_or_else(PoisonError::into_inner);
-    remembered.retain(|(path, _)| *path != place.path);
+    let mut remembered = remembered();
+    remembered.retain(|(path, _)| path.as_os_str() != place.path.as_os_str());
     remembered.truncate(MOST_REMEMBERED - 1);
     remembered.push_front((place.path.clone(), progress));
 }
 
-/// The files that this process has changed, by a hash of their paths. Once it is full, any file may be among them.
-static CHANGED: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
-const MOST_CHANGED: usize = 1 << 16;
-
-fn hash_of(place: &Place) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::new().hash_one(&place.path)
-}
-
-/// Follows a close in which this process has had a part, and which has changed the file.
-pub fn note_change(place: &Place) {
-    let mut changed = CHANGED.lock().unwrap_or_else(PoisonError::into_inner);
-    if changed.len() < MOST_CHANGED {
-        changed.insert(hash_of(place));
-    }
-}
-
-/// If this is false on all the job's ranks, the file holds another job's save.
-pub fn may_have_changed(place: &Place) -> bool {
-    let changed = CHANGED.lock().unwrap_or_else(PoisonError::into_inner);
-    changed.len() == MOST_CHANGED || changed.contains(&hash_of(place))
-}
-
-fn read_note(place: &Place, job: u64) -> io::Result<Option<Progress>> {
+pub fn read_note(place: &Place, job: u64) -> io::Result<Option<Progress>> {
     let note = place.note(job, Note::Save);
     let Some(found) = note.status()? else { return Ok(None) };
     let mut bytes = Vec::new();
     if found.is_file() && could_have_written(found.owner, &place.file(), &place.dir)? {
         note.open()?.read_to_end(&mut bytes)?;
     }
-    Ok(decode(&bytes).ok())
+    Ok(bytes.strip_prefix(NOTE_FORMAT).and_then(|bytes| decode(bytes).ok()))
 }
 
-/// It need not be durable, since it means nothing once the job is dead.
-fn write_note(place: &Place, job: u64, progress: &Progress) -> io::Result<()> {
-    let note = place.note(job, Note::Save);
+/// It need not be durable. Without it, a refusal only calls no version certain.
+fn write_note(place: &Place, progress: &Progress) -> io::Result<()> {
+    let note = place.note(progress.job, Note::Save);
     note.remove()?;
-    note.create(0o644)?.write_all(&encode(progress))
+    note.create(0o644)?.write_all(&[NOTE_FORMAT, &encode(progress)].concat())
 }
 
-/// What the `job` knows of a version of the file that it has made itself.
-fn recall(place: &Place, job: u64, version: Version) -> Option<Save> {
-    let is_of_version = |progress: &Progress| progress.version.may_be_copy_of(version);
-    let remembered = || {
-        let remembered = REMEMBERED.lock().unwrap_or_else(PoisonError::into_inner);
-        let found = remembered.iter().find(|(path, _)| *path == place.path);
-        found.map(|(_, progress)| progress.clone()).filter(is_of_version)
-    };
-    let noted = insist(|| read_note(place, job)).unwrap_or_default();
-    Some(noted.filter(is_of_version).or_else(remembered)?.save)
+/// What the `job` knows of its closes of a file, which is at this `version` or is missing.
+fn recall(place: &Place, job: u64, has_note: bool, version: Option<Version>) -> io::Result<Save> {
+    let noted = if has_note { insist(|| read_note(place, job))? } else { None };
+    let own = remembered().iter().find(|(path, _)| *path == place.path).map(|(_, it)| it.clone());
+    let last = noted.into_iter().chain(own).max_by_key(|progress| progress.save.closes);
+    let is_same = |it: &Progress| version.is_some_and(|version| it.version.may_be_copy_of(version));
+    if let Some(last) = last.as_ref().filter(|last| is_same(last)) {
+        return Ok(last.save.clone());
+    }
+    // A note that cannot be understood still shows that this close is not the job's first.
+    let unknown = || Save { closes: has_note.into(), ..Save::default() };
+    let mut save = last.map_or_else(unknown, |last| last.save);
+    save.fill(version.map_or(0, |version| version.size));
+    Ok(save)
+}
+
+/// The version that the file's last close has replaced, if that is still there.
+fn last_replaced(place: &Place, job: u64, notes: &[Listed]) -> io::Result<Option<Entry>> {
+    for listed in notes.iter().filter(|listed| listed.note == Note::Replaced) {
+        if replaced::is_unchanged(place, listed.number)? {
+            return Ok(Some(place.replaced(listed.number)));
+        }
+    }
+    Ok(kept::exists(place, job, Note::Older)?.then(|| place.kept(job, Note::Older)))
+}
+
+/// The job that has deleted the file, and what it has kept. The `job`'s own comes first.
+fn find_deleted(place: &Place, job: u64, notes: &[Listed]) -> io::Result<Option<(u64, Entry)>> {
+    let mut deletions = Vec::from_iter(notes.iter().filter(|listed| listed.note == Note::Deleted));
+    deletions.sort_by_key(|listed| listed.number != job);
+    for listed in deletions {
+        if let Some(version) = kept::find(place, listed)? {
+            return Ok(Some((listed.number, version)));
+        }
+    }
+    Ok(None)
 }
 
 /// A close that has been counted, and is about to be committed.
 pub struct Counted {
     progress: Progress,
-    verdict: Verdict,
-    /// Whether the file was provisional before it.
-    was_provisional: bool,
-    /// The job's notes of the file. An ordinary save has none, and so removes nothing.
-    notes: Vec<Note>,
+    /// Whether the job had the file in doubt before it.
+    was_in_doubt: bool,
+    /// Whether it has kept what was deleted, in case its save is cut short.
+    keeps_deleted: bool,
+    /// The file's notes from before it.
+    notes: Vec<Listed>,
 }
 
-/// Counts the edits that have made the `new` version of the `old` one. If that is the last whole version, keeps it.
+/// Counts the edits that have made a `new` version of the `old` one, and keeps what a doubt about that needs.
 pub fn count(
     place: &Place,
     job: u64,
     draft: &Draft,
     old: &Entry,
-    new: Version,
+    (new, version): (&Entry, Version),
 ) -> io::Result<Counted> {
-    let all_notes = insist(|| place.notes())?.into_iter();
-    let notes = Vec::from_iter(all_notes.filter(|(owner, _)| *owner == job).map(|(_, note)| note));
-    let was_provisional = notes.contains(&Note::Whole) && kept::exists(place, job, Note::Whole)?;
-    let old_version = old.version()?.filter(|_| draft.edits.cut != Some(0));
-    let recalled = old_version.and_then(|version| recall(place, job, version));
-    let mut save =
-        recalled.filter(|it| it.is_provisional() == was_provisional).unwrap_or_else(|| {
-            let phase = match (was_provisional, draft.edits.is_jobs_first) {
-                (true, _) => Phase::Rewriting,
-                (false, true) => Phase::Found,
-                // Another process of the job may have begun the file, and have left no note.
-                (false, false) => Phase::Whole,
-            };
-            Save::of_size(phase, old_version.map_or(0, |version| version.size))
-        });
-    let mut verdict = save.close(&draft.edits, new.size);
+    let notes = insist(|| place.list_notes())?;
+    let has_own = |note| notes.iter().any(|listed| (listed.number, listed.note) == (job, note));
+    let was_in_doubt = has_own(Note::Whole) && kept::exists(place, job, Note::Whole)?;
+    let mut edits = draft.edits.clone();
+    let has_bytes = old.version()?.is_some_and(|found| found.size > 0);
+    let deleted = if has_bytes { None } else { find_deleted(place, job, &notes)? };
+    let old = deleted.as_ref().map_or(old, |(_, version)| version);
+    deleted.iter().for_each(|_| edits.resize(0));
+
+    let mut save = recall(place, job, has_own(Note::Save), old.version()?)?;
+    let was_marked_by_job = save.is_marked;
+    save.is_in_doubt = was_in_doubt;
+    save.is_marked |= was_in_doubt || notes.iter().any(|listed| listed.note == Note::Marked);
+    let follows_own_close = save.closes > 0;
+    let Keeps { as_undoubted, as_likely } = save.close(&edits, version.size);
     if draft.is_update {
-        (save, verdict) = (Save::of_size(Phase::Whole, new.size), Verdict::Whole);
+        save = Save::of_size(version.size);
     }
-    if verdict == Verdict::ProvisionalAfterWhole {
+    // A dead job may have had the file in doubt when it deleted that.
+    let inherited = deleted.as_ref().map(|(deleter, _)| place.kept(*deleter, Note::Whole));
+    let inherited = inherited.filter(|whole| as_undoubted && whole.is_file());
+    save.is_undoubted_certain &= inherited.is_none();
+
+    let keeps_deleted = deleted.is_some() && save.verdict() == Verdict::MayBeCutShort;
+    let keep_versions = || {
+        if !save.is_in_doubt {
+            return if keeps_deleted { kept::keep(place, job, Note::Older, old) } else { Ok(()) };
+        }
         endings::remember(place, job, Undecided::Save);
-        kept::keep(place, job, Note::Whole, old)?;
-    }
-    Ok(Counted { progress: Progress { version: new, save }, verdict, was_provisional, notes })
+        if !save.clears_mark() && !has_own(Note::Marked) {
+            place.make_note(job, Note::Marked)?;
+            place.hidden_dir().sync_dir()?;
+        }
+        trail::lay(place, job, new, version)?;
+        // Until this close has marked the file, what the rule keeps was only a replaced version.
+        let likely = match as_likely {
+            true if as_undoubted && inherited.is_none() => None,
+            true => Some(old.clone()),
+            false if follows_own_close && !was_marked_by_job => last_replaced(place, job, &notes)?,
+            false => None,
+        };
+        if let Some(likely) = likely.filter(Entry::is_file) {
+            kept::keep(place, job, Note::Likely, &likely)?;
+        }
+        if as_undoubted {
+            doubt::begin(place, job, inherited.as_ref().unwrap_or(old))
+        } else {
+            Ok(())
+        }
+    };
+    let kept = keep_versions();
+    let progress = Progress { job, version, save };
+    let counted = Counted { progress, was_in_doubt, keeps_deleted, notes };
+    kept.inspect_err(|_| counted.take_back(place, job))?;
+    Ok(counted)
 }
 
 impl Counted {
     /// Follows a commit that has failed, and has left the file as it was.
     pub fn take_back(&self, place: &Place, job: u64) {
-        if !self.was_provisional {
-            kept::remove(place, job, Note::Whole).ok();
+        if self.progress.save.is_in_doubt && !self.was_in_doubt {
+            doubt::remove(place, job).ok();
+            endings::forget(place, job, Undecided::Save);
         }
     }
 
-    /// Follows the commit of `draft`.
+    /// Follows the commit of `draft`, and removes what was kept only until then.
     pub fn conclude(self, place: &Place, job: u64, draft: &mut Draft) -> Result<()> {
-        let Self { progress, verdict, was_provisional, notes } = self;
+        let Self { progress, was_in_doubt, keeps_deleted, notes } = self;
         let save = &progress.save;
         draft.edits = Default::default();
-        if notes.contains(&Note::Older) && save.phase != Phase::Adding {
-            kept::remove(place, job, Note::Older).ok();
+        for listed in &notes {
+            let (number, is_own) = (listed.number, listed.number == job);
+            match listed.note {
+                Note::Marked if !is_own || !save.is_marked || save.clears_mark() => {
+                    _ = listed.entry.remove()
+                }
+                Note::Replaced if number != draft.id => replaced::remove_listed(place, listed),
+                Note::Trail if !trail::leads_to(listed, progress.version) => {
+                    _ = trail::remove(place, listed)
+                }
+                Note::Older if is_own && !keeps_deleted => {
+                    _ = kept::remove(place, job, Note::Older)
+                }
+                // The user or the job's rename has settled the file, and this close begins a new doubt.
+                Note::Whole if is_own && !was_in_doubt => _ = place.kept(job, Note::Older).remove(),
+                Note::Deleted if is_own && kept::remove(place, job, Note::Deleted).is_ok() => {
+                    endings::forget(place, job, Undecided::Deletion)
+                }
+                _ => {}
+            }
         }
-        if notes.contains(&Note::Deleted) && kept::remove(place, job, Note::Deleted).is_ok() {
-            endings::forget(place, job, Undecided::Deletion);
+        if save.is_in_doubt {
+            say_once(place);
+        } else if was_in_doubt {
+            outlast_faults(|| Ok(doubt::settle(place, job)?))?;
         }
-        if save.is_provisional() {
-            endings::remember(place, job, Undecided::Save);
-            say_once(place, save);
-            // Without the note, the next close takes nothing for rewritten.
-            insist(|| write_note(place, job, &progress)).ok();
-            return Ok(());
-        }
-        if was_provisional {
-            outlast_faults(|| Ok(release(place, job, draft.id, verdict)?))?;
-            endings::forget(place, job, Undecided::Save);
-        }
-        // Another of the job's processes may go on with this save, and must know what it has left.
-        let has_gaps = !save.previous.is_all_of(progress.version.size);
-        let has_emptied = || save.began_empty && place.replaced(draft.id).is_file();
-        if !draft.is_whole_job && (has_gaps || has_emptied()) {
+        // Another of the job's processes may make the next close, and a refusal says what is certain.
+        if save.is_in_doubt || !(draft.is_whole_job || draft.is_update) {
             endings::remember(place, job, Undecided::Tidying);
-            insist(|| write_note(place, job, &progress)).ok();
-        } else if notes.contains(&Note::Save) {
+            insist(|| write_note(place, &progress)).ok();
+        } else if notes.iter().any(|listed| (listed.number, listed.note) == (job, Note::Save)) {
             place.note(job, Note::Save).remove().ok();
         }
-        draft.progress = (has_gaps || save.began_empty).then_some(progress);
+        draft.progress = (!draft.is_update).then_some(progress);
         Ok(())
     }
 }
 
-/// Lets other jobs open the file again, which `draft` has made whole.
-fn release(place: &Place, job: u64, draft: u64, verdict: Verdict) -> io::Result<()> {
-    let whole = place.kept(job, Note::Whole);
-    if let Some(version) = whole.version()?.filter(|_| verdict == Verdict::Whole) {
-        // The version from just before the last close is of no use to anybody.
-        replaced::keep(place, draft, &whole, version).ok();
-    }
-    whole.remove()?;
-    // A name that a loss of power brought back would have the user undo a good save.
-    place.incomplete_dir().sync_dir()?;
-    place.note(job, Note::Whole).remove()
-}
-
-fn say_once(place: &Place, save: &Save) {
+fn say_once(place: &Place) {
     static TOLD_OF: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
-    let mut told_of = TOLD_OF.lock().unwrap_or_else(PoisonError::into_inner);
-    if save.closes == 1 && told_of.insert(place.path.clone()) {
+    if TOLD_OF.lock().unwrap_or_else(PoisonError::into_inner).insert(place.path.clone()) {
         io::stderr().write_all(format!("sheaf: {}\n", notice(place)).as_bytes()).ok();
     }
 }
 
-/// Comes before an open for writing removes the [replaced] versions. If the `job` has emptied one of those, its
-/// close may have been only the first of a save, and that version the last whole one. So it stays for now.
-pub fn spare_emptied_version(place: &Place, job: u64) -> io::Result<()> {
-    let save = place.version()?.and_then(|version| recall(place, job, version));
-    if !save.is_some_and(|save| save.began_empty && save.phase == Phase::Whole) {
-        return Ok(());
-    }
-    for listed in place.list_notes()?.iter().filter(|listed| listed.note == Note::Replaced) {
-        if replaced::is_unchanged(place, listed.number)? {
-            endings::remember(place, job, Undecided::Tidying);
-            place.make_note(job, Note::Older)?;
-            if_present(place.replaced(listed.number).rename_to(&place.kept(job, Note::Older)))?;
-        }
-    }
-    Ok(())
+fn may_be_cut_short((_, progress): &(PathBuf, Progress)) -> bool {
+    progress.save.verdict() == Verdict::MayBeCutShort
 }
 
-/// Fails if these `notes` show that another job has left the file provisional.
-pub fn check(place: &Place, job: u64, notes: &[Listed]) -> Result<()> {
-    let is_others = |it: &&Listed| it.note == Note::Whole && it.number != guard::owner(job);
-    for listed in notes.iter().filter(is_others) {
-        // A program that has moved or removed the file by itself may use the name again.
-        let Some(whole) = kept::find(place, listed)?.filter(|_| !place.is_missing()) else {
-            continue;
-        };
-        let older = place.kept(listed.number, Note::Older);
-        let doubt = match older.is_file() {
-            true => format!(
-                " If that is from the first close of this save, use {} instead.",
-                quoted(&older)
-            ),
-            false => String::new(),
-        };
-        let noted = read_note(place, listed.number).unwrap_or_default();
-        let is_out_of_step = noted.is_some_and(|noted| noted.save.may_be_out_of_step());
-        let caution = if is_out_of_step { OUT_OF_STEP } else { "" };
-        let is_unchanged = whole.identity() == place.file().identity();
-        let (whole, file) = (quoted(&whole), quoted(&place.file()));
-        // The job may have died just before its rename, and `cp` would refuse two names of one file.
-        let copy = if is_unchanged { String::new() } else { format!("cp {whole} {file} && ") };
-        return Err(ErrorKind::Conflict.because(format!(
-            "another job has rewritten only a part of it and has not ended well, so it may mix two saves. \
-             The last whole version is {whole}.{doubt}{caution} Once that job has ended: to keep the file as it is, \
-             remove that version. To go back to it, run: {copy}rm {whole}"
-        )));
+/// Whether [`end_with_error`] has anything to do.
+pub fn awaits_error_exit() -> bool {
+    remembered().iter().any(may_be_cut_short)
+}
+
+/// Follows an error exit of this process. Gives the files that could not be told of it.
+pub fn end_with_error() -> Vec<(Place, Error)> {
+    let closes = std::mem::take(&mut *remembered());
+    let try_one = |(path, progress): (PathBuf, Progress)| {
+        let place = Place::at(&path)?;
+        let error = outlast_faults(|| Ok(put_in_doubt(&place, &progress)?)).err()?;
+        Some((place, error))
+    };
+    closes.into_iter().filter(may_be_cut_short).filter_map(try_one).collect()
+}
+
+/// Each rank of the close may come here.
+fn put_in_doubt(place: &Place, progress: &Progress) -> io::Result<()> {
+    let Progress { job, version, .. } = *progress;
+    let is_due = || {
+        let is_unchanged = place.version()? == Some(version);
+        io::Result::Ok(is_unchanged && !kept::exists(place, job, Note::Whole)?)
+    };
+    if !is_due()? {
+        return Ok(());
+    }
+    // The lock makes the directories, and keeps them.
+    let _locked = Locked::take_past_caches(place, job)?;
+    if is_due()? {
+        let previous = last_replaced(place, job, &place.list_notes()?)?;
+        trail::lay(place, job, &place.file(), version)?;
+        write_note(place, progress).ok();
+        doubt::begin(place, job, &previous.unwrap_or_else(|| place.kept(job, Note::Older)))?;
     }
     Ok(())
 }

@@ -166,7 +166,7 @@ pub struct Draft {
     /// As the last of those was opened: whether its close stands by itself, and whether the whole job had it.
     pub is_update: bool,
     pub is_whole_job: bool,
-    /// What the ranks of a close that has just left the file whole are to remember.
+    /// What the ranks of a close that has just been counted are to remember.
     #[serde(skip)]
     pub progress: Option<Progress>,
 }

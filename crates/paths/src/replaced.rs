@@ -1,8 +1,8 @@
 //! The version that a close has replaced.
 //!
 //! A language may close a file whose save is unfinished, as Python does after an exception. So the old
-//! version stays, as `NAME.DRAFT.replaced`. It goes when the file is next opened for writing, when its
-//! [room](crate::full_disk) is needed, or when the job has finalized and [exited](crate::exits) with 0.
+//! version stays, as `NAME.DRAFT.replaced`. It goes at the file's next commit, or when its [room](crate::full_disk)
+//! is needed. Unless the close may have been cut short, it also goes when the job has [exited](crate::exits) with 0.
 //!
 //! But a descriptor from before may have written to it since, and those bytes are nowhere else. Such a
 //! version is left to the user.
@@ -16,7 +16,7 @@ use sheaf_core::comm::Comm;
 
 use crate::entry::{Entry, Version};
 use crate::error::{if_present, insist};
-use crate::place::{Note, Place};
+use crate::place::{Listed, Note, Place};
 use crate::{endings, kept, offspring, outdated, room_watch};
 
 const VERSION: &str = "version";
@@ -28,6 +28,8 @@ pub struct Close {
     pub rank: u32,
     pub ranks: u32,
     pub is_whole_job: bool,
+    /// Whether the version stays after a good end, since the program may have caught an exception.
+    pub outlasts_job: bool,
 }
 
 /// What leads another process to a version.
@@ -82,15 +84,15 @@ fn text_of(version: Version) -> PathBuf {
 }
 
 /// Follows a close by the ranks of `comm` that has kept a version, on each of them.
-pub fn remember(comm: Comm, place: &Place, draft: u64, is_whole_job: bool) {
+pub fn remember(comm: Comm, place: &Place, draft: u64, is_whole_job: bool, outlasts_job: bool) {
     closes().insert(
         place.path.clone(),
-        Close { draft, rank: comm.rank, ranks: comm.size, is_whole_job },
+        Close { draft, rank: comm.rank, ranks: comm.size, is_whole_job, outlasts_job },
     );
     offspring::tell(&place.path, draft);
 }
 
-/// Comes before an open for writing, on each of its ranks.
+/// Comes before the version is removed for its room.
 pub fn forget(place: &Place) {
     closes().remove(&place.path);
 }
@@ -105,6 +107,11 @@ pub fn remove_one(place: &Place, draft: u64) -> u64 {
     let freed = remove(place, |number| number == draft).unwrap_or(0);
     place.remove_empty_dirs();
     freed
+}
+
+/// Removes the version of which this is a note, and the note.
+pub fn remove_listed(place: &Place, listed: &Listed) {
+    give_up(place, listed.number).and_then(|_| listed.entry.remove()).ok();
 }
 
 fn remove(place: &Place, is_wanted: impl Fn(u64) -> bool) -> io::Result<u64> {
@@ -150,11 +157,42 @@ pub fn give_up(place: &Place, draft: u64) -> io::Result<u64> {
     Ok(0)
 }
 
-/// Removes the replaced versions of all the files in the directory of `place`, and those that this
+/// The files in the directory of `place` that have old versions, and those that this process has deleted on the
+/// same file system.
+fn places_with_versions(place: &Place) -> Vec<Place> {
+    let mut places = place.neighbours_with_spare_versions().unwrap_or_default();
+    places.extend(endings::deleted().into_iter().filter(|other| device(other) == device(place)));
+    places
+}
+
+fn device(place: &Place) -> Option<u64> {
+    place.dir.identity().map(|(device, _)| device)
+}
+
+/// For a write that would fail otherwise. As [`kept::free_last_room`], for the files near these `places`.
+pub fn free_last_room(places: &[Place]) -> u64 {
+    let places = Vec::from_iter(places.iter().flat_map(places_with_versions));
+    let freed = kept::free_last_room(&places);
+    places.iter().for_each(Place::remove_empty_dirs);
+    freed
+}
+
+/// As [`free_room`], and then [`free_last_room`], until at least `wanted` bytes are freed. Gives how many.
+pub fn free_needed_room(place: &Place, wanted: u64) -> u64 {
+    let mut freed = free_room(place);
+    while freed < wanted {
+        match free_last_room(std::slice::from_ref(place)) {
+            0 => break,
+            more => freed += more,
+        }
+    }
+    freed
+}
+
+/// Removes the spare versions of all the files in the directory of `place`, and those that this
 /// process knows of on the same file system. Gives the room that they took.
 pub fn free_room(place: &Place) -> u64 {
-    let mut places = place.neighbours_with_spare_versions().unwrap_or_default();
-    let device = |place: &Place| place.dir.identity().map(|(device, _)| device);
+    let mut places = places_with_versions(place);
     for (other, close) in take_closes() {
         if device(&other) == device(place) {
             places.push(other);
@@ -162,7 +200,6 @@ pub fn free_room(place: &Place) -> u64 {
             closes().entry(other.path).or_insert(close);
         }
     }
-    places.extend(endings::deleted().into_iter().filter(|other| device(other) == device(place)));
     let mut freed = 0;
     for place in places {
         // A version may have a name of each kind, and its room is freed with the last.

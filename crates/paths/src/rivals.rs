@@ -20,7 +20,7 @@ use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::place::{Listed, Note, Place};
 use crate::previous::check_no_other_copy;
 use crate::record::{Record, Wait};
-use crate::{earlier, kept, replaced};
+use crate::{earlier, kept, trail};
 
 pub fn conflict() -> Error {
     ErrorKind::Conflict
@@ -122,11 +122,11 @@ impl Overtaken {
                 // These were removed before the rename. One that is there again is a later try's.
                 Note::Next => {}
                 Note::Earlier => _ = earlier::remove(place, number),
-                Note::Whole | Note::Older | Note::Deleted => {
+                Note::Trail => _ = trail::remove(place, listed),
+                // The close that ends this save still needs these, and then removes them.
+                Note::Marked | Note::Replaced => {}
+                Note::Whole | Note::Likely | Note::Older | Note::Deleted => {
                     _ = kept::remove(place, number, listed.note)
-                }
-                Note::Replaced => {
-                    _ = replaced::give_up(place, number).and_then(|_| listed.entry.remove());
                 }
                 _ => _ = listed.entry.remove(),
             }

@@ -27,11 +27,14 @@ pub fn make(place: &Place, job: u64, needed: u64) -> io::Result<()> {
     let wanted = if largest > needed { largest.saturating_mul(2) } else { needed };
     // What is freed from here on is added up, and not measured. Lustre gives room back late, and that
     // must not leave the file unprotected.
-    let mut room = place.room()?.saturating_add(replaced::remove_all(place));
+    let mut room = place.room()?;
     if room < wanted {
-        room += replaced::free_room(place);
+        room += replaced::remove_all(place);
     }
     let held: u64 = unsynced.iter().map(|(_, room)| room).sum();
+    if room < wanted {
+        room += replaced::free_needed_room(place, needed.saturating_sub(room + held));
+    }
     if room.saturating_add(held) < needed {
         return Err(io::Error::new(io::ErrorKind::StorageFull, "there is no room for it twice"));
     }

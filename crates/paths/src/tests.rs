@@ -60,6 +60,7 @@ impl MpiFile for Overtaken {
 fn request(job: u64, is_whole_job: bool) -> Request {
     Request {
         is_update: true,
+        is_by_library: false,
         may_restart: false,
         job,
         is_whole_job,

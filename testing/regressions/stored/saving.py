@@ -50,14 +50,14 @@ class Model:
         if found and self.is_stored:
             self.store.sheaf(*shlex.split(found[1]))
         elif found:
-            run("sh", "-c", found[1] if "run: " in found[0] else f"rm {found[1]}")
+            run("sh", "-c", found[1])
 
     def after_going_back(self):
         self.obey(r"`sheaf (rm \S+ --after \d+)`", r"To go back to it, run: (.*)")
         return self.restart()
 
     def after_accepting(self):
-        self.obey(r"`sheaf (accept \S+)`", r"The last whole version is ('[^']*')" if "deleted it" not in self.said else r"run: (mv .*)")
+        self.obey(r"`sheaf (accept \S+)`", r"as it is, run `(mv [^`]*)`" if "deleted it" not in self.said else r"run: (mv .*)")
         return self.restart()
 
     def versions(self):

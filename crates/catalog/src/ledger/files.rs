@@ -80,11 +80,6 @@ impl Ledger {
             let mut file = transaction.get(&Key::file(name))?.unwrap_or_default();
             if let Some(kept) = file.checkpoints.iter_mut().find(|kept| kept.attempt == attempt) {
                 kept.mark = Some(Box::new(mark));
-                if mark == Mark::Settled {
-                    let of_cluster =
-                        transaction.head()?.policy.map_or(u32::MAX, |policy| policy.keep);
-                    file.expire_surplus(of_cluster);
-                }
                 transaction.put_file(name, &file);
             }
             Ok(())

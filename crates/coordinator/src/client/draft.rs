@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::draft::{DraftStart, JobDraft, OpenFlags};
-use sheaf_core::provisional::Edits;
+use sheaf_core::provisional::{Edits, Verdict};
 use sheaf_core::records::{File, Purpose};
 use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, RunId, SheafError, Status};
 use sheaf_net::{InjectedBug, JoinHandle};
@@ -191,9 +191,13 @@ impl Draft {
         self.close(declared, None).await.map(drop)
     }
 
-    /// As [`Self::commit_and_leave`], for a close that may be [provisional](sheaf_core::provisional) by its
-    /// `edits`. Gives how many closes in a row have been.
-    pub async fn close(&mut self, declared: u64, edits: Option<&Edits>) -> Result<u64, SheafError> {
+    /// As [`Self::commit_and_leave`], for a close that may leave its file [in doubt](sheaf_core::provisional) by its
+    /// `edits`.
+    pub async fn close(
+        &mut self,
+        declared: u64,
+        edits: Option<&Edits>,
+    ) -> Result<Verdict, SheafError> {
         // The saves may have used servers that were added after the draft began.
         self.client = self.client.up_to_date().await;
         let mut attempt = self.client.resume_attempt(self.id);

@@ -1,9 +1,10 @@
 //! What a job leaves undecided in a file until it has ended well: see [`sheaf_core::provisional`].
 
 use sheaf_core::draft::JobDraft;
+use sheaf_core::expiry::Pin;
 use sheaf_core::provisional::Mark;
 use sheaf_core::records::{File, KeptCheckpoint};
-use sheaf_core::{FileName, RunId, SheafError, Status};
+use sheaf_core::{Checkpoint, FileName, RunId, SheafError, Status};
 
 use super::StoreClient;
 use crate::Context;
@@ -44,7 +45,7 @@ impl StoreClient {
         let had_draft = context.backend.doom_draft(&context, job.id, File::outdate).await?;
         let hide = async {
             match self.marked_newest(file).await?.filter(|kept| kept.deleter() != Some(job.id)) {
-                Some(kept) => self.mark(file, &kept, Mark::DeletedBy(job.id)).await,
+                Some(kept) => self.mark(file, &kept, kept.mark_of_deletion(job.id)).await,
                 None if had_draft => Ok(()),
                 None => Err(no_such_file(file)),
             }
@@ -65,42 +66,74 @@ impl StoreClient {
         }
     }
 
-    /// Follows the good end of the `job`. Its provisional save of `file` stands, and so does its deletion.
+    /// Follows the good end of the `job`. Its save of `file` stands, and so does its deletion.
     pub async fn settle(&self, job: RunId, file: &FileName) -> Result<(), SheafError> {
         match self.marked_newest(file).await? {
             Some(kept) if kept.deleter() == Some(job) => {
                 let seen = self.context.backend.file(&self.context, file).await?;
                 self.context.remove_deleted(file, &kept, &seen).await
             }
-            Some(kept) if kept.awaited_job() == Some(job) => {
-                self.mark(file, &kept, Mark::Settled).await
-            }
+            Some(kept) if kept.awaited_job() == Some(job) => self.take_as_it_is(file, &kept).await,
             _ => Ok(()),
         }
     }
 
-    /// Follows [`Self::go_back`], so that jobs may open the checkpoint that it has reached, unless that is a mix.
-    pub async fn settle_chosen(&self, file: &FileName) {
-        self.context.for_job().settle_chosen(file).await
+    /// Follows an error exit of the `job`, whose last close of `file` may then have been an exception's.
+    pub async fn note_failure(&self, job: RunId, file: &FileName) -> Result<(), SheafError> {
+        let Some(kept) = self.marked_newest(file).await? else { return Ok(()) };
+        let is_own = kept.lineage.is_some_and(|lineage| lineage.job == job);
+        if is_own && kept.mark.is_none() && kept.is_provisional() && !kept.is_in_doubt() {
+            self.mark(file, &kept, Mark::Failed).await?;
+        }
+        Ok(())
+    }
+
+    /// Comes before [`Self::go_back`], so that jobs may open checkpoint `number` if a refusal has named it.
+    pub async fn settle_chosen(&self, file: &FileName, number: Checkpoint) {
+        self.context.for_job().settle_chosen(file, number).await
     }
 
     /// Lets every job open `file` as it is, although the last to change or delete it has not ended well.
     pub async fn accept(&self, file: &FileName) -> Result<(), SheafError> {
         let kept = self.marked_newest(file).await?.ok_or_else(|| no_such_file(file))?;
         let is_undecided = kept.awaited_job().is_some() || kept.deleter().is_some();
-        if is_undecided { self.mark(file, &kept, Mark::Settled).await } else { Ok(()) }
+        if is_undecided { self.take_as_it_is(file, &kept).await } else { Ok(()) }
+    }
+
+    /// Settles the newest checkpoint of `file`. What was kept for its doubt stays until the next commit.
+    async fn take_as_it_is(
+        &self,
+        file: &FileName,
+        kept: &KeptCheckpoint,
+    ) -> Result<(), SheafError> {
+        let context = self.context.for_job();
+        // The pin comes first, since nothing would make up for it once the file is settled.
+        if kept.pin.is_none() && kept.save.as_ref().is_some_and(|save| save.is_pin_due) {
+            context.backend.set_pin(&context, file, kept.number, Some(Pin::KeepEvery)).await?;
+        }
+        let was_chosen = kept.is_of_marked_file() && !kept.is_in_doubt();
+        self.mark(file, kept, if was_chosen { Mark::Chosen } else { Mark::Settled }).await
     }
 }
 
 impl Context {
-    /// Follows going back to a checkpoint of `file`. If its close was provisional, the user has now chosen it.
-    /// But a number does not show that it is a mix, as one that `SHEAF_KEEP_EVERY` has pinned may be.
-    pub(crate) async fn settle_chosen(&self, file: &FileName) {
+    /// Comes before going back to checkpoint `number` of `file`, since only the newest knows which versions its
+    /// refusal names. Any other stays in doubt if it is.
+    pub(crate) async fn settle_chosen(&self, file: &FileName, number: Checkpoint) {
         // If this fails, the next open says what to do.
-        let Ok(Some(kept)) = self.backend.marked_newest(self, file).await else { return };
-        let is_undecided = kept.awaited_job().is_some() || kept.deleter().is_some();
-        if is_undecided && !kept.may_be_mixed() {
-            self.backend.mark(self, file, &kept, Mark::Settled).await.ok();
+        let Ok(Some(newest)) = self.backend.marked_newest(self, file).await else { return };
+        if newest.save.is_none() && newest.mark.is_none() {
+            return;
+        }
+        let Ok(record) = self.backend.file(self, file).await else { return };
+        let Some(kept) = record.checkpoints.iter().find(|kept| kept.number == number) else {
+            return;
+        };
+        let is_named = newest.caution_for(number).is_some();
+        let may_be_in_doubt = kept.is_provisional() && !is_named;
+        if !may_be_in_doubt && record.check_no_pin_after(file, number).is_ok() {
+            let mark = if newest.is_of_marked_file() { Mark::Chosen } else { Mark::Settled };
+            self.backend.mark(self, file, kept, mark).await.ok();
         }
     }
 

@@ -1,27 +1,30 @@
-//! Whether a close through MPI-IO has left one whole save in its file.
+//! Whether a close through MPI-IO has left its file *in doubt*. Stored files and ordinary paths share this rule.
 //!
-//! A program may write one save in several opens, and nothing tells Sheaf which close is the last. So a
-//! close that leaves bytes of the previous save is *provisional*. Stored files and ordinary paths share this rule.
+//! A program may write one save in several opens, and nothing tells Sheaf which close is the last. So closes
+//! are never added up to a whole save.
 //!
 //! Invariants:
-//! - A file is whole only after a close that has emptied it, or has completed the rewriting of every byte of
-//!   the previous save. Where that cannot be shown, it is provisional.
-//! - Closes that add bytes may end one save or begin the next, so it cannot be shown after those. It can again
-//!   once one close has written everything, or if the file began empty and the next save repeats those very closes.
-//! - While it is provisional, one version from before is kept, and only its own job may open it.
-//! - The end of that job *settles* the file, if all its ranks finalize and exit with 0. So can the user.
+//! - A close is *clean* if it writes something, and leaves no byte of an earlier close. Any other *marks* the
+//!   file. The mark outlives jobs and deletes, until a job of several closes, all clean, is settled.
+//! - Every close of a marked file leaves it in doubt. So does an error exit after a close that
+//!   [may be cut short](Save::may_be_cut_short). Only the file's own job may open it then.
+//! - Only a good end, the writing job's rename, or the user's choice *settles* the file.
+//! - Until then the last version that was not in doubt is kept, and so is the likeliest whole save since. That
+//!   second one is a guess, and so it never lets anybody open the file.
 
 mod of_draft;
+mod refusal;
 #[cfg(test)]
 mod tests;
 mod written;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::of_draft::{DraftSave, Mark};
+pub use self::of_draft::{BeforeDeletion, DraftSave, Mark};
+pub use self::refusal::{ONLY_LIKELY, notice, reason_for_doubt};
 pub use self::written::{MOST_STORED_RANGES, Tally, Written};
-use crate::ByteRange;
 use crate::comm::Comm;
+use crate::{ByteRange, Checkpoint};
 
 /// What an open has done to its file.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,8 +35,8 @@ pub struct Edits {
     pub has_unknown_writes: bool,
     /// The least size that it has set.
     pub cut: Option<u64>,
-    /// Whether its job is known not to have changed the file before. A stored file's record shows that by itself.
-    pub is_jobs_first: bool,
+    /// Whether HDF5, netCDF or PnetCDF has made it. Their fill values make half a save as long as a whole one.
+    pub is_by_library: bool,
 }
 
 impl Edits {
@@ -42,184 +45,165 @@ impl Edits {
         self.cut = Some(self.cut.map_or(size, |least| least.min(size)));
     }
 
+    /// Whether the open has written or resized the file.
+    pub fn are_any(&self) -> bool {
+        !self.written.is_empty() || self.has_unknown_writes || self.cut.is_some()
+    }
+
     /// Adds what another open has done.
     pub fn merge(&mut self, other: &Self) {
         self.written.merge(&other.written);
         self.has_unknown_writes |= other.has_unknown_writes;
-        self.is_jobs_first |= other.is_jobs_first;
+        self.is_by_library |= other.is_by_library;
         other.cut.inspect(|size| self.resize(*size));
     }
 
     /// Collective. Gives rank zero what all the ranks have done.
     pub fn of_all(&self, comm: Comm) -> Self {
         // The largest complement is that of the least size.
-        let own = [self.cut.map_or(0, |size| !size), self.has_unknown_writes.into()];
-        let [not_cut, has_unknown_writes] = comm.max_each(own);
+        let not_cut = self.cut.map_or(0, |size| !size);
+        let own = [not_cut, self.has_unknown_writes.into(), self.is_by_library.into()];
+        let [not_cut, has_unknown_writes, is_by_library] = comm.max_each(own);
         Self {
             written: self.written.of_all(comm),
             has_unknown_writes: has_unknown_writes > 0,
             cut: (not_cut > 0).then_some(!not_cut),
-            is_jobs_first: self.is_jobs_first,
+            is_by_library: is_by_library > 0,
         }
     }
 }
 
-/// How far a job has got with saving one file.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Phase {
-    /// The file is whole, and this job has not written it.
-    #[default]
-    Found,
-    /// A close has left it whole, as far as anybody could tell.
-    Whole,
-    /// Every close since then has added bytes, so that one may have been only the first of its save.
-    /// Otherwise the next save's first close would seem to rewrite everything.
-    Adding,
-    /// Closes are rewriting the previous save.
-    Rewriting,
-}
-
-/// What a close has made of its file.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// What a close leaves to the end of its job.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Verdict {
-    /// It has begun the file afresh. The version from just before it is the previous save.
-    Emptied,
-    /// Nothing of the previous save is left.
+    /// Nothing.
+    #[default]
     Whole,
-    /// The version from just before this close is the last whole one.
-    ProvisionalAfterWhole,
-    /// The last whole version is the one that is being kept already.
-    StillProvisional,
+    /// An error exit puts the file in doubt.
+    MayBeCutShort,
+    /// Only a good end takes the file out of doubt.
+    InDoubt,
 }
 
-/// The saves that one job makes of one file. The default is for a file that is new.
+/// As what the version from just before a close is to be kept, in place of the one that was.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Keeps {
+    /// As the last version that was not in doubt.
+    pub as_undoubted: bool,
+    /// As the likeliest whole save.
+    pub as_likely: bool,
+}
+
+/// The checkpoints that a stored file keeps for a doubt. An ordinary file's have names instead.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Earlier {
+    /// The last that was not in doubt.
+    pub undoubted: Option<Checkpoint>,
+    /// The likeliest whole save.
+    pub likely: Option<Checkpoint>,
+}
+
+impl Earlier {
+    /// Whether checkpoint `number` is one of them.
+    pub fn has(self, number: Checkpoint) -> bool {
+        [self.undoubted, self.likely].contains(&Some(number))
+    }
+}
+
+/// What is known of one job's closes of one file. The default is for a file that is new.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Save {
-    /// How far the job has got.
-    pub phase: Phase,
-    /// The bytes of the last save that may be whole. A gap that it has left need not be written.
-    pub previous: Written,
-    /// What the closes have written since they began to rewrite those.
-    pub rewritten: Written,
-    /// Whether this job has begun `previous` in an empty file.
-    pub began_empty: bool,
-    /// Whether a close that added bytes has also overwritten some that an earlier save may have left.
-    pub may_be_mixed: bool,
-    /// How many closes in a row have been provisional.
+    /// The bytes that closes have left in the file. A gap need not be written.
+    pub filled: Written,
+    /// How many distinct bytes the last close wrote.
+    pub last_bytes: u64,
+    /// Whether the file has the mark.
+    pub is_marked: bool,
+    /// Whether the last close has left the file in doubt.
+    pub is_in_doubt: bool,
+    /// Whether that close may have been an exception's, in the middle of a save.
+    pub may_be_cut_short: bool,
+    /// How many closes the job has made.
     pub closes: u64,
-    /// Whether a close has added bytes to `previous`, since the file was last known to be whole.
-    pub has_grown: bool,
-    /// If it `began_empty`, a digest of the closes that have written `previous`, in their order.
-    pub order: u64,
-    /// The same of those that have written `rewritten`.
-    pub new_order: u64,
+    /// Whether any of them was not clean.
+    pub has_unclean_close: bool,
+    /// Whether the job has emptied or deleted a file that had bytes.
+    pub has_emptied: bool,
+    /// A digest of what its first close wrote.
+    pub first_close: u64,
+    /// Whether the last version that was not in doubt is from before the job. One of the job's own may be
+    /// only the first close of a save.
+    pub is_undoubted_certain: bool,
+    /// Where a stored file has its kept versions.
+    pub earlier: Earlier,
+    /// Whether `SHEAF_KEEP_EVERY` is to pin a stored file's checkpoint once that is settled.
+    pub is_pin_due: bool,
 }
 
 impl Save {
     /// For a file of this `size`, of which nothing else is known.
-    pub fn of_size(phase: Phase, size: u64) -> Self {
-        Self { phase, previous: Written::from(ByteRange::new(0, size)), ..Self::default() }
+    pub fn of_size(size: u64) -> Self {
+        let mut save = Self::default();
+        save.fill(size);
+        save
     }
 
-    /// The same file, as the next job finds it once it is settled.
-    pub fn for_next_job(&self) -> Self {
-        let mut previous = self.previous.clone();
-        previous.merge(&self.rewritten);
-        previous.shorten();
-        Self { previous, ..Self::default() }
+    /// Takes the file to be one close's, of this `size` and without gaps.
+    pub fn fill(&mut self, size: u64) {
+        self.filled = ByteRange::new(0, size).into();
+        self.last_bytes = size;
     }
 
-    /// Whether the file may hold parts of two saves, or only a part of one.
-    pub fn is_provisional(&self) -> bool {
-        matches!(self.phase, Phase::Adding | Phase::Rewriting)
+    /// Whether settling the file takes its mark off. One clean close may be only a tool's, between two jobs.
+    pub fn clears_mark(&self) -> bool {
+        self.closes > 1 && !self.has_unclean_close
     }
 
-    /// Whether its saves may have ended at other closes than they seem to, so that no version is known to be whole.
-    pub fn may_be_out_of_step(&self) -> bool {
-        self.has_grown && !self.began_empty
+    /// What the last close leaves to the end of the job.
+    pub fn verdict(&self) -> Verdict {
+        match (self.is_in_doubt, self.may_be_cut_short) {
+            (true, _) => Verdict::InDoubt,
+            (false, true) => Verdict::MayBeCutShort,
+            (false, false) => Verdict::Whole,
+        }
     }
 
     /// Counts a close that has made these `edits`, and has left a file of this `size`.
-    pub fn close(&mut self, edits: &Edits, size: u64) -> Verdict {
+    pub fn close(&mut self, edits: &Edits, size: u64) -> Keeps {
         let mut written = edits.written.clone();
         written.cut(size);
-        if let Some(least) = edits.cut {
-            self.previous.cut(least);
-            self.rewritten.cut(least);
+        let empties = edits.cut == Some(0) && !self.filled.is_empty();
+        self.has_emptied |= empties;
+        if self.closes == 0 {
+            self.first_close = written.digest();
         }
-        let mut rewritten = self.rewritten.clone();
-        rewritten.merge(&written);
-        let verdict = if rewritten.covers(&self.previous) {
-            self.complete(&written, rewritten)
-        } else if self.is_added_to_by(&written) {
-            self.add(&written)
-        } else {
-            self.new_order = written.after(self.new_order);
-            self.rewrite(rewritten)
-        };
-        if edits.has_unknown_writes && self.phase != Phase::Rewriting {
-            self.previous = Written::from(ByteRange::new(0, size));
+        // A file that is emptied twice in one save must not have the empty version take the last save's place.
+        let begins_save =
+            if self.has_emptied { empties } else { written.digest() == self.first_close };
+        let keeps = Keeps { as_undoubted: !self.is_in_doubt, as_likely: begins_save };
+        if keeps.as_undoubted {
+            self.is_undoubted_certain = self.closes == 0;
         }
-        self.previous.shorten();
-        self.rewritten.shorten();
-        verdict
-    }
 
-    /// Follows a close with whose `written` bytes all of the previous save has been `rewritten`.
-    fn complete(&mut self, written: &Written, rewritten: Written) -> Verdict {
-        let began_empty = self.previous.is_empty();
-        let is_alone = written.covers(&self.previous) && written.covers(&self.rewritten);
-        let is_steady = self.began_empty && written.after(self.new_order) == self.order;
-        let is_whole = !self.has_grown || began_empty || is_alone || is_steady;
-        let next = Self { previous: rewritten, ..Self::default() };
-        if !is_whole {
-            // It is still the likeliest end of a save, so the next rewriting keeps this version.
-            *self = Self { phase: Phase::Adding, has_grown: true, closes: self.closes, ..next };
-            return self.count_provisional(false);
-        }
-        let order = if began_empty { written.after(0) } else { 0 };
-        *self = Self { phase: Phase::Whole, began_empty, order, ..next };
-        if began_empty { Verdict::Emptied } else { Verdict::Whole }
-    }
-
-    fn is_added_to_by(&self, written: &Written) -> bool {
-        let is_own = matches!(self.phase, Phase::Whole | Phase::Adding);
-        is_own && (written.is_empty() || written.may_reach_outside(&self.previous))
-    }
-
-    fn add(&mut self, written: &Written) -> Verdict {
-        let follows_whole = self.phase == Phase::Whole;
-        self.may_be_mixed |= !self.began_empty && written.may_overlap(&self.previous);
-        self.previous.merge(written);
-        self.has_grown |= !written.is_empty();
-        self.order = written.after(self.order);
-        self.phase = Phase::Adding;
-        self.count_provisional(follows_whole)
-    }
-
-    fn rewrite(&mut self, rewritten: Written) -> Verdict {
-        // The additions are over, so the save that they belonged to was whole before this close.
-        let follows_whole = self.phase != Phase::Rewriting && !self.may_be_mixed;
-        self.rewritten = rewritten;
-        self.phase = Phase::Rewriting;
-        self.count_provisional(follows_whole)
-    }
-
-    fn count_provisional(&mut self, follows_whole: bool) -> Verdict {
+        edits.cut.inspect(|least| self.filled.cut(*least));
+        let has_written = !written.is_empty() || edits.has_unknown_writes;
+        let is_clean = has_written && written.covers(&self.filled);
         self.closes += 1;
-        if follows_whole { Verdict::ProvisionalAfterWhole } else { Verdict::StillProvisional }
+        self.has_unclean_close |= !is_clean;
+        self.is_marked |= !is_clean;
+        self.is_in_doubt = self.is_marked;
+
+        let bytes_before = std::mem::replace(&mut self.last_bytes, written.bytes());
+        if edits.has_unknown_writes {
+            self.fill(size);
+        } else if is_clean {
+            // To merge them would tally each byte twice.
+            self.filled = written;
+        } else {
+            self.filled.merge(&written);
+        }
+        self.filled.shorten();
+        self.may_be_cut_short = edits.is_by_library || self.last_bytes < bytes_before;
+        keeps
     }
 }
-
-/// What a job says at its first provisional close of `file`.
-pub fn notice(file: impl std::fmt::Display) -> String {
-    format!(
-        "this close has left bytes of the previous save in {file}. Until the job has rewritten them all, \
-         empties the file or ends well, the last whole version is kept, and other jobs cannot open the file. \
-         If each close stands by itself, as in a history file, list the file in SHEAF_UPDATES"
-    )
-}
-
-/// What a refusal adds, if its file's saves [may be out of step](Save::may_be_out_of_step).
-pub const OUT_OF_STEP: &str = " That job made the file larger by a close of its own, so Sheaf cannot tell at which closes \
-     its saves ended. The file may be whole as it is, and the version that is kept may not be: check the one that you choose.";

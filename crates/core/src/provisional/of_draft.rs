@@ -1,122 +1,125 @@
 //! How a stored file carries a [`Save`] from one open to the next.
 //!
 //! Each close is counted in the draft's record, and each commit takes the count along, so a checkpoint and
-//! the word that it is provisional appear at one stroke. What is learnt of a checkpoint later is its [`Mark`].
+//! the word that it is in doubt appear at one stroke. What is learnt of a checkpoint later is its [`Mark`].
+
+use std::num::NonZero;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Edits, OUT_OF_STEP, Phase, Save, Verdict};
+use super::{Earlier, Edits, Save, Verdict};
 use crate::codec::at_most;
 use crate::draft::{DraftBase, MAX_MEMBERS};
+use crate::expiry::Pin;
 use crate::records::KeptCheckpoint;
-use crate::{AttemptId, Checkpoint, FileName, RunId, SheafError, Status};
+use crate::{AttemptId, ByteRange, Checkpoint, FileName, RunId, SheafError};
 
-/// What has become of a checkpoint since its commit. It counts only while that is its file's newest.
+/// What has become of a checkpoint since its commit.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mark {
-    /// Its job has ended well, or its user has accepted it.
+    /// Its job has ended well, or its user has chosen it.
     Settled,
+    /// Its user has gone back to it in a marked file, which stays marked.
+    Chosen,
+    /// Its close may have been cut short, and its job has exited with an error.
+    Failed,
     /// The job whose drafts have this name has deleted the file, and has not ended well.
-    DeletedBy(RunId),
+    DeletedBy(RunId, BeforeDeletion),
     /// It is an unfinished file, whose job has ended well. The real file's newest checkpoint was then this one.
     NewerThan(Option<AttemptId>),
     /// The same, but its job, whose drafts have this name, has not ended well. Only that job takes it for saved.
     UnfinishedIn(RunId, Option<AttemptId>),
 }
 
+/// What a deletion remembers of the [`Mark`] whose place it takes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BeforeDeletion {
+    /// Whether the checkpoint was known not to be in doubt.
+    pub is_settled: bool,
+    /// Whether the file was marked.
+    pub is_marked: bool,
+}
+
 impl KeptCheckpoint {
-    /// Whether its close was provisional.
+    /// Whether it depends on its [`Mark`] if it is in doubt.
     pub fn is_provisional(&self) -> bool {
-        self.save.as_ref().is_some_and(|save| save.is_provisional())
+        self.save.as_ref().is_some_and(|save| save.verdict() != Verdict::Whole)
+    }
+
+    /// Whether it may be other than one whole save.
+    pub fn is_in_doubt(&self) -> bool {
+        match self.mark.as_deref() {
+            None => self.save.as_ref().is_some_and(|save| save.is_in_doubt),
+            Some(Mark::Failed) => true,
+            Some(Mark::DeletedBy(_, before)) => !before.is_settled && self.is_provisional(),
+            Some(_) => false,
+        }
+    }
+
+    /// Whether its file is marked, while this is the newest.
+    pub fn is_of_marked_file(&self) -> bool {
+        let marked = self.save.as_deref().filter(|save| save.is_marked);
+        match self.mark.as_deref() {
+            Some(Mark::Chosen) => true,
+            Some(Mark::Settled) => marked.is_some_and(|save| !save.clears_mark()),
+            Some(Mark::DeletedBy(_, before)) if before.is_settled => before.is_marked,
+            _ => marked.is_some(),
+        }
     }
 
     /// The job that must end well before any other may open this checkpoint, if there is one.
     pub fn awaited_job(&self) -> Option<RunId> {
-        let is_unsettled = self.is_provisional() && self.mark.is_none();
-        self.lineage.map(|lineage| lineage.job).filter(|_| is_unsettled)
+        let is_awaiting = self.is_in_doubt() && self.deleter().is_none();
+        self.lineage.map(|lineage| lineage.job).filter(|_| is_awaiting)
     }
 
-    /// Whether the version before this provisional one may be from the first close of the same save.
-    fn may_follow_a_part(&self) -> bool {
-        self.save.as_ref().is_some_and(|save| save.began_empty && save.phase == Phase::Adding)
-    }
-
-    /// How many checkpoints its file must keep while this is the newest, so that a whole one is among them.
-    pub fn least_keep(&self) -> u32 {
-        match self.awaited_job() {
-            None => 1,
-            Some(_) if self.may_follow_a_part() => 3,
-            Some(_) => 2,
-        }
+    /// The checkpoints that must not expire while this is the newest.
+    pub fn spares(&self) -> Earlier {
+        let save = self.save.as_ref().filter(|_| self.is_in_doubt());
+        save.map(|save| save.earlier).unwrap_or_default()
     }
 
     /// The job that has deleted its file, if one has.
     pub fn deleter(&self) -> Option<RunId> {
         match self.mark.as_deref().copied() {
-            Some(Mark::DeletedBy(job)) => Some(job),
+            Some(Mark::DeletedBy(job, _)) => Some(job),
             _ => None,
         }
     }
 
-    /// The number below those that it replaces. If it is provisional, that is the last whole version's.
-    fn follows(&self) -> Checkpoint {
-        Checkpoint(self.first_number().0.saturating_sub(1))
+    /// Its mark once the `job` has deleted its file.
+    pub fn mark_of_deletion(&self, job: RunId) -> Mark {
+        let is_settled = !self.is_in_doubt();
+        Mark::DeletedBy(job, BeforeDeletion { is_settled, is_marked: self.is_of_marked_file() })
     }
 
-    /// Fails a reader that has asked for the newest checkpoint of `file`, if this one may mix two saves.
+    /// Fails a reader of this checkpoint of `file`, if it is in doubt.
     pub fn check_settled(&self, file: &FileName) -> Result<(), SheafError> {
-        if self.awaited_job().is_some() {
-            return Err(self.refusal_as_provisional(file));
+        match (self.is_in_doubt(), self.deleter()) {
+            (false, _) => Ok(()),
+            (true, None) => Err(self.refusal_as_in_doubt(file)),
+            (true, Some(_)) => Err(self.refusal_as_deleted(file)),
         }
-        let is_deleted_mix = self.is_provisional() && self.deleter().is_some();
-        if is_deleted_mix { Err(self.refusal_as_deleted(file)) } else { Ok(()) }
     }
 
-    /// Whether its close has overwritten only a part of an earlier save. Others may only lack a part.
-    pub fn may_be_mixed(&self) -> bool {
-        self.save.as_ref().is_some_and(|save| {
-            save.phase == Phase::Rewriting || save.may_be_mixed || save.may_be_out_of_step()
-        })
-    }
-
-    /// Why no job but its own may open this provisional checkpoint of `file`.
-    pub(crate) fn refusal_as_provisional(&self, file: &FileName) -> SheafError {
-        let go_back = match self.follows() {
-            Checkpoint(0) => {
-                format!("It has no earlier version, so to do without it, run `sheaf rm {file}`")
-            }
-            whole => format!(
-                "To go back to the last whole version, run `sheaf rm {file} --after {whole}`"
-            ),
+    /// Completes a checkpoint that is about to be committed to a file which is to `keep` so many, by a job with
+    /// this `SHEAF_KEEP_EVERY`.
+    pub fn prepare_commit(&mut self, keep: u32, keep_every: Option<NonZero<u64>>) {
+        let (number, first_replaced) = (self.number, self.first_number());
+        self.pin = Pin::at_save(number, keep_every);
+        let Some(save) = &mut self.save else { return };
+        let is_in_doubt = save.is_in_doubt;
+        if is_in_doubt {
+            let since = save.earlier.undoubted.unwrap_or_default();
+            save.is_pin_due = keep_every.is_some_and(|every| number.0 / every > since.0 / every);
+            self.pin = None;
+        }
+        // No refusal may name what this commit lets expire.
+        let stays = |kept: &Checkpoint| {
+            *kept < first_replaced && (is_in_doubt || first_replaced.0 - kept.0 < u64::from(keep))
         };
-        let doubt = match self.may_follow_a_part() {
-            true => {
-                " (or an earlier one from `sheaf ls`, if that was only the first close of this save)"
-            }
-            false => "",
-        };
-        let is_out_of_step = self.save.as_ref().is_some_and(|save| save.may_be_out_of_step());
-        let caution = if is_out_of_step { OUT_OF_STEP } else { "" };
-        Status::Conflict.because(format!(
-            "cannot open {file}: another job has rewritten only a part of it and has not ended well, so \
-             checkpoint {} may mix two saves.{caution} Once that job has ended, choose. {go_back}{doubt}. \
-             To keep the file as it is, run `sheaf accept {file}`",
-            self.number
-        ))
-    }
-
-    /// Why no job may read this checkpoint, whose `file` another job has deleted.
-    pub(crate) fn refusal_as_deleted(&self, file: &FileName) -> SheafError {
-        let doubt = match self.is_provisional() {
-            true => format!(", and may mix two saves. The last whole one is {}", self.follows()),
-            false => String::new(),
-        };
-        Status::Conflict.because(format!(
-            "cannot open {file}: another job has deleted it and has not ended well. Checkpoint {} is \
-             still there{doubt}. Once that job has ended, run `sheaf accept {file}` to bring the file back, \
-             or `sheaf rm {file}` to do without it",
-            self.number
-        ))
+        let Earlier { undoubted, likely } = save.earlier;
+        save.earlier = Earlier { undoubted: undoubted.filter(stays), likely: likely.filter(stays) };
     }
 }
 
@@ -125,6 +128,10 @@ impl KeptCheckpoint {
 pub struct DraftSave {
     /// Absent if each close stands by itself.
     pub save: Option<Save>,
+    /// Whether a close has been counted in that since the draft began.
+    pub has_counted: bool,
+    /// Whether the draft has begun without the file's bytes, which its first close then empties.
+    pub begins_empty: bool,
     /// The draft's commits replace all checkpoints above this one. If absent, they replace only its own.
     pub keeps: Option<Checkpoint>,
     /// The members whose closes have been counted. To count one twice would spoil a tally.
@@ -135,19 +142,25 @@ pub struct DraftSave {
 }
 
 impl DraftSave {
-    /// For a draft that the `job` begins with the bytes of `inherited`, or else empty.
-    pub(crate) fn begin(inherited: Option<&KeptCheckpoint>, job: RunId) -> Self {
-        let Some(kept) = inherited else {
-            return Self { save: Some(Save::default()), ..Self::default() };
+    /// For a draft that the `job` begins over `base`, which may be deleted.
+    pub(crate) fn begin(base: Option<&KeptCheckpoint>, begins_empty: bool, job: RunId) -> Self {
+        let Some(base) = base else {
+            return Self { save: Some(Save::default()), begins_empty, ..Self::default() };
         };
-        let is_own = kept.lineage.is_some_and(|it| it.job == job) && kept.mark.is_none();
-        let save = match kept.save.as_deref() {
-            Some(save) if is_own => save.clone(),
-            Some(save) => save.for_next_job(),
-            None => Save::of_size(Phase::Found, kept.size),
+        let mut save = match base.save.as_deref().cloned() {
+            Some(save) if base.lineage.is_some_and(|it| it.job == job) => save,
+            // The file may be in doubt, if the other job has deleted it.
+            Some(Save { filled, last_bytes, is_undoubted_certain, .. }) => {
+                let earlier = base.spares();
+                Save { filled, last_bytes, is_undoubted_certain, earlier, ..Save::default() }
+            }
+            None => Save::of_size(base.size),
         };
-        let keeps = save.is_provisional().then(|| kept.follows());
-        Self { save: Some(save), keeps, ..Self::default() }
+        save.is_in_doubt = base.is_in_doubt();
+        save.is_marked = base.is_of_marked_file();
+        let below_base = Checkpoint(base.first_number().0.saturating_sub(1));
+        let keeps = save.is_in_doubt.then_some(below_base);
+        Self { save: Some(save), begins_empty, keeps, ..Self::default() }
     }
 
     /// Counts the close of the member `owner`, whose `edits` are in a draft of this `size` over this `base`.
@@ -161,43 +174,56 @@ impl DraftSave {
     ) {
         let Some(edits) = edits else {
             // Until a close has been counted there is nothing to take back, and the record need not change.
-            self.save.take_if(|save| save.phase != Phase::Found);
+            self.save.take_if(|_| self.has_counted);
             return;
         };
         if self.counted.contains(&owner) {
             return;
         }
         // A close that stood by itself may have been committed since the draft began.
-        let known = self.save.take().filter(|save| save.phase != Phase::Found || base.closes == 0);
-        let before = known.unwrap_or_else(|| Save::of_size(Phase::Found, size));
-        let mut save = before.clone();
-        let verdict = save.close(edits, size);
-        let has_company = base.closes > 0 || !self.counted.is_empty();
-        if verdict == Verdict::Emptied && has_company {
+        let known = self.save.take().filter(|_| self.has_counted || base.closes == 0);
+        let mut save = known.unwrap_or_else(|| Save::of_size(size));
+        let mut edits = edits.clone();
+        if std::mem::take(&mut self.begins_empty) {
+            edits.resize(0);
+        }
+        let old = base.attempt.map(|_| base.number);
+        // Members that close at once are counted over one base.
+        let stays_certain = save.is_undoubted_certain && save.earlier.undoubted == old;
+        let keeps = save.close(&edits, size);
+        save.is_undoubted_certain |= stays_certain;
+        if edits.cut == Some(0) && self.has_counted {
             // Another open may have written after the emptying, and have been closed first.
-            save.previous = Save::of_size(Phase::Whole, size).previous;
+            save.filled = ByteRange::new(0, size).into();
         }
-        // An addition within one draft loses nothing by replacing the close before it.
-        let only_adds = save.phase == Phase::Adding && !save.may_be_mixed && base.closes > 0;
-        let keeps_base = match verdict {
-            Verdict::Emptied => base.closes > 0 || self.keeps.is_some(),
-            Verdict::ProvisionalAfterWhole => !only_adds,
-            Verdict::Whole | Verdict::StillProvisional => false,
-        };
-        if keeps_base && base.attempt.is_some() {
-            self.keeps = Some(base.number);
+        if keeps.as_undoubted {
+            save.earlier.undoubted = old;
         }
-        if save != before {
-            self.counted.push(owner);
-            self.is_uncommitted |= save.is_provisional() || before.is_provisional();
+        if keeps.as_likely {
+            save.earlier.likely = old;
         }
+        // Otherwise the closes of one draft count once for `keep`, and a deleted file goes.
+        let is_needed =
+            save.verdict() != Verdict::Whole || (edits.cut == Some(0) && !base.is_deleted);
+        if (keeps.as_undoubted || keeps.as_likely) && is_needed && old.is_some() {
+            self.keeps = old;
+        }
+        self.counted.push(owner);
+        self.has_counted = true;
+        self.is_uncommitted |= save.is_in_doubt;
         self.save = Some(save);
+    }
+
+    /// Follows a commit of the draft, which has stored this `save`.
+    pub(crate) fn note_commit(&mut self, save: Option<&Save>) {
+        let closes = |save: &Save| save.closes;
+        self.is_uncommitted &= self.to_commit().as_deref().map(closes) != save.map(closes);
     }
 
     /// How many checkpoints a commit over `base` [replaces](KeptCheckpoint::replaces).
     pub fn replaces(&self, base: DraftBase) -> u64 {
         match self.keeps {
-            _ if base.is_deleted => base.number.0,
+            _ if base.is_deleted && self.verdict() == Verdict::Whole => base.number.0,
             Some(kept) => base.number.0.saturating_sub(kept.0),
             None => base.closes,
         }
@@ -205,11 +231,11 @@ impl DraftSave {
 
     /// What a commit stores with its checkpoint.
     pub fn to_commit(&self) -> Option<Box<Save>> {
-        self.save.clone().filter(|save| save.phase != Phase::Found).map(Box::new)
+        self.save.clone().filter(|_| self.has_counted).map(Box::new)
     }
 
-    /// How many closes in a row have been provisional.
-    pub fn provisional_closes(&self) -> u64 {
-        self.save.as_ref().map_or(0, |save| save.closes)
+    /// What the closes so far leave to the end of the job.
+    pub fn verdict(&self) -> Verdict {
+        self.save.as_ref().filter(|_| self.has_counted).map(Save::verdict).unwrap_or_default()
     }
 }

@@ -85,11 +85,6 @@ impl Written {
         self.ranges.is_empty() && self.is_listed()
     }
 
-    /// Whether it is all of a file of this `size`.
-    pub fn is_all_of(&self, size: u64) -> bool {
-        self.covers(&ByteRange::new(0, size).into())
-    }
-
     fn is_listed(&self) -> bool {
         self.unlisted.bytes == 0
     }
@@ -126,9 +121,14 @@ impl Written {
         self.ranges.iter().copied().map(Tally::of).fold(self.unlisted, Tally::plus)
     }
 
-    /// The digest of a series of sets that ends with this one, given that of those `before` it. An empty one is left out.
-    pub(super) fn after(&self, before: u64) -> u64 {
-        if self.is_empty() { before } else { scramble(before.wrapping_add(self.tally().sum)) }
+    /// The same for all sets of the same bytes.
+    pub(super) fn digest(&self) -> u64 {
+        self.tally().sum
+    }
+
+    /// How many bytes it has. One that is tallied twice counts twice.
+    pub fn bytes(&self) -> u64 {
+        self.tally().bytes
     }
 
     /// Collective. Gives rank zero the bytes of all the ranks.
@@ -179,15 +179,6 @@ impl Written {
             true => other.ranges.iter().all(has),
             false => has(&ByteRange::new(0, theirs.end)),
         }
-    }
-
-    /// False if all its bytes are known to be among those of `other`, or cannot fit in the gaps of that.
-    pub(super) fn may_reach_outside(&self, other: &Self) -> bool {
-        if self.is_listed() && other.is_listed() {
-            return !other.covers(self);
-        }
-        let (own, theirs) = (self.tally(), other.tally());
-        own.end > theirs.end || own.bytes <= theirs.end.saturating_sub(theirs.bytes)
     }
 
     /// False if it is known to share no byte with `other`.

@@ -29,7 +29,7 @@ impl File {
         self.reclaim(&expiring);
     }
 
-    /// Lets those expire that a provisional close has kept, once that is settled. Unless the file has a number
+    /// Lets those expire that were kept for a doubt, which is settled. Unless the file has a number
     /// of its own, it keeps that `of_cluster`.
     pub fn expire_surplus(&mut self, of_cluster: u32) {
         let keep = self.settle_keep(None, of_cluster);

@@ -13,6 +13,9 @@ pub const HUB_GRACE: Duration = Duration::from_millis(50);
 /// How long a rank that prepares for its job's end waits for the secret on a connection. A rank of the job has sent
 /// that already, so only a stranger's connection takes this long.
 pub const ENDING_SECRET: Duration = Duration::from_secs(2);
+/// How long an error exit waits for its files to be put in doubt. The exit may have interrupted a call of the
+/// layer's, whose locks then stay taken, and a job that has failed must still end.
+pub const ERROR_EXIT: Duration = Duration::from_secs(60);
 
 /// The pause before a rank whose connection has broken connects again. It tries
 /// a few times, since whatever has reset one connection may reset the next.

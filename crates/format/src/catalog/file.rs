@@ -336,7 +336,9 @@ pub fn encode_checkpoints(checkpoints: &[KeptCheckpoint]) -> Vec<u8> {
 }
 
 pub fn decode_checkpoints(list: &[u8]) -> Result<Vec<KeptCheckpoint>, Malformed> {
-    decode_list(list, MAX_KEPT, |checkpoint: CheckpointSchema| {
+    decode_list(list, MAX_KEPT, |mut checkpoint: CheckpointSchema| {
+        let follows = checkpoint.number.saturating_sub(checkpoint.replaces).saturating_sub(1);
+        checkpoint.save.iter_mut().for_each(|save| save.upgrade(follows));
         Ok(KeptCheckpoint {
             number: Checkpoint(checkpoint.number),
             attempt: required(checkpoint.attempt, "attempt")?,

@@ -12,7 +12,7 @@ use sheaf_core::catalog_log::{Changes, Head, History, LogEntry, LogPosition, Pol
 use sheaf_core::draft::{DraftBase, DraftRecord};
 use sheaf_core::expiry::Pin;
 use sheaf_core::folder::{DirIdentity, Format, Place};
-use sheaf_core::provisional::{DraftSave, Mark, Phase, Save, Tally, Written};
+use sheaf_core::provisional::{BeforeDeletion, DraftSave, Earlier, Mark, Save, Tally, Written};
 use sheaf_core::records::{MaintenanceOwner, Numbers, Purpose, Rendezvous};
 use sheaf_core::roster::Roster;
 use sheaf_core::{Boot, ByteRange, Checkpoint, Report, RunId, ServerId, Status};
@@ -122,34 +122,57 @@ impl Golden {
     fn check_provisional_saves(&mut self) {
         let mut file = samples::file();
         let attempt = file.checkpoints[0].attempt;
+        let settled = BeforeDeletion { is_settled: true, is_marked: true };
         let marks = [
             ("settled", Mark::Settled),
-            ("deleted", Mark::DeletedBy(RunId(7))),
+            ("chosen", Mark::Chosen),
+            ("failed", Mark::Failed),
+            ("deleted", Mark::DeletedBy(RunId(7), BeforeDeletion::default())),
+            ("deleted-when-settled", Mark::DeletedBy(RunId(7), settled)),
             ("newer", Mark::NewerThan(Some(attempt))),
             ("unfinished", Mark::UnfinishedIn(RunId(7), Some(attempt))),
             ("newer-than-nothing", Mark::NewerThan(None)),
         ];
         marks.into_iter().for_each(|(name, mark)| self.check(&format!("mark-{name}"), mark));
-        let save = Save {
-            phase: Phase::Rewriting,
-            previous: ByteRange::new(0, 300).into(),
-            rewritten: Written::new([ByteRange::new(5, 9)], Tally { sum: 77, bytes: 8, end: 200 }),
-            began_empty: true,
-            may_be_mixed: true,
+        // What 0.3.0 has left provisional is in doubt, and has the checkpoint before it kept.
+        let unlisted = Tally { sum: 77, bytes: 8, end: 200 };
+        let old = Save {
+            filled: Written::new([ByteRange::new(0, 300)], unlisted),
+            last_bytes: 308,
+            is_in_doubt: true,
             closes: 2,
             ..Save::default()
         };
-        let grown = Save { has_grown: true, order: 5, new_order: u64::MAX, ..save.clone() };
-        file.checkpoints[0].save = Some(Box::new(grown));
-        self.check("file-grown", file.clone());
+        let undoubted = Some(Checkpoint(file.checkpoints[0].first_number().0 - 1));
+        let earlier = Earlier { undoubted, likely: None };
+        let save = Save { is_marked: true, has_unclean_close: true, earlier, ..old.clone() };
         file.checkpoints[0].save = Some(Box::new(save.clone()));
+        self.check_decoding("file-grown", file.clone());
         file.checkpoints[0].mark = Some(Box::new(Mark::Settled));
-        let keeps = Some(Checkpoint(40));
-        let save =
-            DraftSave { save: Some(save), keeps, counted: vec![RunId(9)], is_uncommitted: true };
+        let of_draft = DraftSave {
+            save: Some(old),
+            keeps: Some(Checkpoint(40)),
+            counted: vec![RunId(9)],
+            is_uncommitted: true,
+            ..DraftSave::default()
+        };
         let base = DraftBase { is_deleted: true, ..DraftBase::default() };
+        file.draft = Some(DraftRecord { base, save: of_draft.clone(), ..DraftRecord::default() });
+        self.check_decoding("file-provisional", file.clone());
+
+        let save = Some(Save {
+            may_be_cut_short: true,
+            has_emptied: true,
+            first_close: u64::MAX,
+            is_undoubted_certain: true,
+            earlier: Earlier { likely: Some(Checkpoint(3)), ..earlier },
+            is_pin_due: true,
+            ..save
+        });
+        file.checkpoints[0].save = save.clone().map(Box::new);
+        let save = DraftSave { save, has_counted: true, begins_empty: true, ..of_draft };
         file.draft = Some(DraftRecord { base, save, ..DraftRecord::default() });
-        self.check("file-provisional", file);
+        self.check("file-in-doubt", file);
     }
 
     fn check_pins(&mut self) {

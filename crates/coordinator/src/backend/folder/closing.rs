@@ -10,7 +10,7 @@ use std::time::Duration;
 use sheaf_core::draft::{DraftBase, DraftRecord, FIRST_REVISION, given_up, outdated};
 use sheaf_core::folder::{Description, Format};
 use sheaf_core::image::Root;
-use sheaf_core::provisional::Edits;
+use sheaf_core::provisional::{Edits, Verdict};
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
 use sheaf_core::{FileName, Outcome, RunId, SheafError, Status, timeouts};
 use sheaf_folder::StoredDraft;
@@ -30,14 +30,14 @@ impl InFolder {
         file: &FileName,
         id: RunId,
         edits: Option<&Edits>,
-    ) -> Result<u64, SheafError> {
+    ) -> Result<Verdict, SheafError> {
         let run = owner.id.run;
         let mut backoff = Backoff::up_to(timeouts::FOLDER_SWAP_PAUSE);
         let mut failed = None;
         let mut waited_for = None;
         let mut has_asked = false;
         let at_open = self.opened(owner.id).ok().and_then(|open| open.base?.description.ok());
-        let (counted, closes) = self.count_close(&owner, id, edits).await?;
+        let (counted, verdict) = self.count_close(&owner, id, edits).await?;
         let mut counted = Some(counted);
         loop {
             let draft = match counted.take() {
@@ -57,7 +57,7 @@ impl InFolder {
                 if newest.exists() && number > FIRST_REVISION {
                     self.folder.persist(|| checkpoints.make_durable()).await;
                 }
-                return Ok(closes);
+                return Ok(verdict);
             }
             let is_shared = record.members().any(|member| member != run);
             let DraftRecord { base, save, .. } = record.draft.unwrap_or_default();
@@ -111,7 +111,7 @@ impl InFolder {
                     if !newest.exists() {
                         self.folder.forget_reads(id).await;
                     }
-                    return Ok(closes);
+                    return Ok(verdict);
                 }
                 Err(error) if id == run => {
                     // If this open was given up meanwhile, its files went with it, and nothing is damaged.
@@ -134,13 +134,13 @@ impl InFolder {
         }
     }
 
-    /// Counts the close in the draft `id`. Gives that, and how many closes in a row have been provisional.
+    /// Counts the close in the draft `id`. Gives that, and what the close leaves to the end of its job.
     async fn count_close(
         &self,
         owner: &Attempt<'_>,
         id: RunId,
         edits: Option<&Edits>,
-    ) -> Result<(StoredDraft, u64), SheafError> {
+    ) -> Result<(StoredDraft, Verdict), SheafError> {
         let draft = self.draft_to_commit(owner, id).await?;
         let rule = |record: &mut File| {
             record.note_close(owner.id.run, edits);
@@ -152,8 +152,8 @@ impl InFolder {
             Some(counted) => counted,
             None => self.draft_to_commit(owner, id).await?,
         };
-        let closes = draft.record.draft.as_ref().map_or(0, |it| it.save.provisional_closes());
-        Ok((draft, closes))
+        let verdict = draft.record.draft.as_ref().map(|it| it.save.verdict()).unwrap_or_default();
+        Ok((draft, verdict))
     }
 
     /// Waits until it is known that no close had failed, and left its half in `draft`, before this began.

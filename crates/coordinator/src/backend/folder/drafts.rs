@@ -10,7 +10,7 @@ use sheaf_core::draft::{DraftBase, DraftOrigin, DraftRecord, DraftStart, Writers
 use sheaf_core::draft::{JobDraft, Revision, Stage, given_up};
 use sheaf_core::folder::{Format, Found, record_of};
 use sheaf_core::image::{Part, Root};
-use sheaf_core::provisional::{Edits, Mark};
+use sheaf_core::provisional::{Edits, Mark, Verdict};
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::retry::may_pass;
 use sheaf_core::{AttemptId, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
@@ -539,7 +539,7 @@ impl Drafts for InFolder {
         file: &FileName,
         draft: RunId,
         edits: Option<&Edits>,
-    ) -> Result<u64, SheafError> {
+    ) -> Result<Verdict, SheafError> {
         self.close(owner, file, draft, edits).await
     }
 
@@ -560,18 +560,11 @@ impl Drafts for InFolder {
     async fn mark(
         &self,
         context: &Context,
-        file: &FileName,
+        _: &FileName,
         kept: &KeptCheckpoint,
         mark: Mark,
     ) -> Result<(), SheafError> {
-        retrying(context, || self.folder.write_mark(kept, mark)).await?;
-        if mark == Mark::Settled {
-            // The last whole version may have been one more than the file keeps. The next save would see to it too.
-            let options = context.cluster.folder.unwrap_or_default();
-            self.folder.expire_overdue_of(file, options).await.ok();
-            self.folder.finish_chores().await;
-        }
-        Ok(())
+        retrying(context, || self.folder.write_mark(kept, mark)).await
     }
 
     async fn leave_draft(

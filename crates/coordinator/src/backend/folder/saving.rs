@@ -249,9 +249,9 @@ impl InFolder {
         let (open, mut save) = self.begun(attempt.id)?;
         let reads_back = open.leaves_only_one(attempt);
         let OpenSave { base, objects, origin, replaces, progress, is_unread, pinned, .. } = open;
-        let pin = attempt.pin_at_save(checkpoint.number);
-        let checkpoint = KeptCheckpoint { replaces, pin, save: progress, ..checkpoint };
         let policy = attempt.file_policy.ok_or_else(out_of_turn)?;
+        let mut checkpoint = KeptCheckpoint { replaces, save: progress, ..checkpoint };
+        checkpoint.prepare_commit(policy.keep.get(), attempt.keep_every());
         let earlier = base.as_ref().map(Found::numbers_so_far).unwrap_or_default();
         let says_keep = attempt.context.cluster.folder.is_some_and(|it| it.keep.is_some());
         let keep_lost_with = base.filter(|_| !says_keep).and_then(|base| base.keep_lost_with());

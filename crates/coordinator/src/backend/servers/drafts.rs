@@ -7,7 +7,7 @@ use futures::FutureExt;
 use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage, Writers};
 use sheaf_core::image::{Manifest, Part, Root};
 use sheaf_core::numbers::is_out_of_service;
-use sheaf_core::provisional::{DraftSave, Edits, Mark};
+use sheaf_core::provisional::{DraftSave, Edits, Mark, Verdict};
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
 use sheaf_core::{AttemptId, Boot, Checkpoint, FileName, Report, RunId, SheafError, timeouts};
 use sheaf_folder::Voucher;
@@ -57,15 +57,14 @@ async fn commit_revision(
         let number = next_number(base.number, file)?;
         let report = Report { checkpoint: number, ..owner.report.clone() };
         let replaces = replaced_by_close(context, base, save);
-        let pin = owner.pin_at_save(number);
-        let new = KeptCheckpoint {
+        let mut new = KeptCheckpoint {
             number,
             replaces,
             save: save.to_commit(),
-            pin,
             report: Box::new(report.clone()),
             ..new.clone()
         };
+        new.prepare_commit(keep, owner.keep_every());
         record.commit(file, base.attempt, new, keep, File::stored_size).map(|()| report)
     };
     let ledger = context.ledger.counting_on(&owner.confirmers);
@@ -185,11 +184,11 @@ impl Drafts for OnServers {
         file: &FileName,
         draft: RunId,
         edits: Option<&Edits>,
-    ) -> Result<u64, SheafError> {
+    ) -> Result<Verdict, SheafError> {
         let context = owner.context;
         let (revision, save) = context.ledger.hold_draft(owner.id, file, draft, edits).await?;
         if revision.is_committed {
-            return Ok(save.provisional_closes());
+            return Ok(save.verdict());
         }
         let lease = owner.lease();
         owner.report.file_size = revision.checkpoint.size;
@@ -210,7 +209,7 @@ impl Drafts for OnServers {
         if report.checkpoint > Checkpoint(0) {
             events::committed(owner.id, file, &report);
         }
-        Ok(save.provisional_closes())
+        Ok(save.verdict())
     }
 
     async fn marked_newest(
