@@ -102,8 +102,12 @@ int core_abort(struct core_file *file);
 void core_announce_end(struct core_file *file);
 bool core_must_wait_to_end(struct core_file *file);
 void core_finish(void);
-/* Collective, in MPI_Finalize. Lets the second function wait for the other ranks of the `job`. */
+/* Collective, in MPI_Finalize. Lets ending_with_success wait for the other ranks of the `job`. */
 void ending_prepare(struct comm job);
+/* In its place if a collective call could hang. The ranks of the job of this `name` then call the second after
+ * MPI_Finalize. */
+void ending_prepare_alone(struct comm job, uint64_t name, bool may_all_have_layer);
+void ending_meet(void);
 /* Says that this process has finalized MPI, and is exiting with 0. */
 void ending_with_success(void);
 /* Says that it is exiting with another status, or is aborting the job. */

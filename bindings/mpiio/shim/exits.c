@@ -30,7 +30,9 @@ BOTH_NAMES(ABORT, Abort, (MPI_Comm comm, int code))
 #define FINALIZE(function, parameters)                                                             \
     int function parameters {                                                                      \
         is_finalizing = true;                                                                      \
-        return NEXT(function)();                                                                   \
+        int class = NEXT(function)();                                                              \
+        ending_meet();                                                                             \
+        return class;                                                                              \
     }
 
 BOTH_NAMES(FINALIZE, Finalize, (void))

@@ -322,6 +322,14 @@ bool do_all_ranks_finalize_here(void) {
     return has_met || (has_entered && at_board(take_census));
 }
 
+bool has_taken_census(void) {
+    return has_entered;
+}
+
+uint64_t step_name(void) {
+    return name_of_step;
+}
+
 /* It counts its own pauses, so a job that was suspended does not give up. */
 static void *end_job_unless_met(void *unused) {
     sigset_t all;

@@ -372,6 +372,8 @@ void remove_replaced_at_exit(void) {
     if (do_all_ranks_finalize_here()) {
         path_finalize(ranks_of(MPI_COMM_WORLD));
         ending_prepare(ranks_of(MPI_COMM_WORLD));
+    } else {
+        ending_prepare_alone(ranks_of(MPI_COMM_WORLD), step_name(), !has_taken_census());
     }
     if (is_aborting) return;
     finalized_process = getpid();

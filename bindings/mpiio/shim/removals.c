@@ -7,21 +7,22 @@
 #include <stdlib.h>
 #include <unistd.h>
 
-/* The core makes such calls too. */
-static _Thread_local bool is_in_core;
+#define CALLER __builtin_return_address(0)
 
-static bool is_ranks_call(void) {
-    return !is_in_core && is_rank && getpid() == rank_process;
+/* The core makes such calls too, and must not be entered from within. */
+static bool is_ranks_call(void *caller) {
+    extern const char __ehdr_start[] __attribute__((visibility("hidden")));
+    extern const char _etext[] __attribute__((visibility("hidden")));
+    bool is_core = (const char *)caller >= __ehdr_start && (const char *)caller < _etext;
+    return !is_core && is_rank && getpid() == rank_process;
 }
 
-static int after_rename(int result, int dir, const char *path) {
-    if (result != 0 || !is_ranks_call() || !getenv("SHEAF_PATHS")) return result;
+static int after_rename(int result, int dir, const char *path, void *caller) {
+    if (result != 0 || !is_ranks_call(caller)) return result;
     int number = errno;
     char *whole = NULL;
     if (dir == AT_FDCWD || *path == '/' || asprintf(&whole, "/proc/self/fd/%d/%s", dir, path) > 0) {
-        is_in_core = true;
         ending_by_rename(whole ?: path, known_job_name());
-        is_in_core = false;
         free(whole);
     }
     errno = number;
@@ -29,23 +30,21 @@ static int after_rename(int result, int dir, const char *path) {
 }
 
 int rename(const char *old, const char *new) {
-    return after_rename(NEXT(rename)(old, new), AT_FDCWD, new);
+    return after_rename(NEXT(rename)(old, new), AT_FDCWD, new, CALLER);
 }
 
 int renameat(int old_dir, const char *old, int new_dir, const char *new) {
-    return after_rename(NEXT(renameat)(old_dir, old, new_dir, new), new_dir, new);
+    return after_rename(NEXT(renameat)(old_dir, old, new_dir, new), new_dir, new, CALLER);
 }
 
 int renameat2(int old_dir, const char *old, int new_dir, const char *new, unsigned flags) {
-    return after_rename(NEXT(renameat2)(old_dir, old, new_dir, new, flags), new_dir, new);
+    return after_rename(NEXT(renameat2)(old_dir, old, new_dir, new, flags), new_dir, new, CALLER);
 }
 
 int rmdir(const char *path) {
     int result = NEXT(rmdir)(path), number = errno;
-    if (result == 0 || (number != ENOTEMPTY && number != EEXIST) || !is_ranks_call()) return result;
-    is_in_core = true;
+    if (result == 0 || (number != ENOTEMPTY && number != EEXIST) || !is_ranks_call(CALLER)) return result;
     bool is_cleared = ending_of_directory(path);
-    is_in_core = false;
     errno = number;
     return is_cleared ? NEXT(rmdir)(path) : result;
 }

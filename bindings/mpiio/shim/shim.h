@@ -324,6 +324,10 @@ void meet_whole_job(MPI_Comm comm);
 bool has_met_whole_job(void);
 /* Called once, in MPI_Finalize. Whether all ranks have this library. All that ask get the same answer. */
 bool do_all_ranks_finalize_here(void);
+/* Whether a no from that is certain. */
+bool has_taken_census(void);
+/* The name that srun gives the job, or zero. */
+uint64_t step_name(void);
 /* In a job that has not met, true for the rank that chose its name, or else for rank zero. */
 bool speaks_for_job(void);
 

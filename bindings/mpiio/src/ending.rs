@@ -1,18 +1,20 @@
-//! Learning that the job has *ended well*: that all its ranks have finalized, and exit with 0. Files in doubt,
-//! deletions and unfinished files all wait for that. `shim/core.h` declares this.
+//! How the job ends. It has *ended well* if all its ranks have finalized, and exit with 0. Files in doubt, deletions
+//! and unfinished files all wait for that. `shim/core.h` declares this.
 //!
-//! A rank's status is known only after `MPI_Finalize`, and servers give the ranks no directory to meet in. So a
-//! job that has anything undecided connects its ranks in a tree, while it still has MPI. A rank that exits with 0
-//! waits for its children and tells its parent, and the root's word comes back down. A rank that fails only hangs up.
+//! A rank's status is known only after `MPI_Finalize`, so a job that has anything undecided connects its ranks in a
+//! [`Tree`]. It does that through MPI if all are known to have the layer. Otherwise a collective call could hang.
+//! A rank that needs the others' word then makes a *meeting place* before `MPI_Finalize`, and all look for that after.
 
 #![allow(unsafe_code)]
 
+mod tree;
+
 use std::ffi::{CStr, OsStr, c_char};
-use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
-use std::time::Instant;
+use std::{env, fs};
 
 use parking_lot::Mutex;
 use sheaf_core::timeouts;
@@ -21,108 +23,52 @@ use sheaf_file::Comm;
 use sheaf_net::os::thread_builder;
 use sheaf_paths::Place;
 
+use self::tree::Tree;
 use crate::error::Class;
-use crate::hub::{Endpoint, is_one_machine, listening_ip, random_bytes};
 use crate::mpi::MpiComm;
 
-/// A listener's queue takes this many connections before any is accepted.
-const MOST_CHILDREN: u32 = 32;
-/// All that ranks ever tell each other here.
-const ALL_IS_WELL: [u8; 1] = [1];
-
-/// Shows a parent that a connection is from one of the job's ranks.
-type Secret = [u8; 16];
-
 enum Witnesses {
-    /// The job has nothing undecided, or some of its ranks may lack the layer. A rank's own status has to do.
+    /// No other rank will be heard, so this one must have nothing undecided.
     None,
+    /// The ranks are to meet after `MPI_Finalize`, if any of these places exists by then.
+    ToMeet {
+        places: Vec<PathBuf>,
+        rank: u32,
+        ranks: u32,
+    },
     Connected(Tree),
-    Unreachable,
 }
 
 static WITNESSES: Mutex<Witnesses> = Mutex::new(Witnesses::None);
+/// The meeting place that this rank has asked for, and removes.
+static MEETING_PLACE: Mutex<Option<PathBuf>> = Mutex::new(None);
 
-struct Tree {
-    parent: Option<TcpStream>,
-    children: Vec<TcpStream>,
+/// Where the ranks of the job of this `name` may meet, in directories that are the same for all of them.
+fn meeting_places(name: u64) -> Vec<PathBuf> {
+    let launched_in = env::var_os("SLURM_SUBMIT_DIR").or_else(|| env::var_os("PWD"));
+    let dirs = [launched_in, env::var_os("HOME")].into_iter().flatten().filter(|_| name != 0);
+    dirs.map(|dir| PathBuf::from(dir).join(format!(".sheaf-ending-{name:016x}"))).collect()
 }
 
-impl Tree {
-    /// Collective. Either all ranks get their part of it, or none.
-    fn connect(job: Comm) -> Option<Self> {
-        let first_child = job.rank.saturating_mul(MOST_CHILDREN).saturating_add(1);
-        let children = job.size.saturating_sub(first_child).min(MOST_CHILDREN) as usize;
-        let is_one_machine = is_one_machine(job);
-        let listen = || TcpListener::bind((listening_ip(is_one_machine).ok()?, 0)).ok();
-        let listener = (children > 0).then(listen).flatten();
-        let address = listener.as_ref().and_then(|listener| listener.local_addr().ok());
-        let endpoints = job.gather(address.map(Endpoint::from).unwrap_or_default());
-        let secret: Secret = job.broadcast(random_bytes().unwrap_or_default());
-
-        let above = job.rank.checked_sub(1).map(|rank| endpoints[(rank / MOST_CHILDREN) as usize]);
-        let parent = above.map(|endpoint| dial(endpoint.into(), secret)).transpose();
-        if job.any(parent.is_err()) {
-            return None;
-        }
-        let children = listener.map_or(Ok(Vec::new()), |it| accept(&it, children, secret));
-        if job.any(children.is_err()) {
-            return None;
-        }
-        Some(Self { parent: parent.ok()?, children: children.ok()? })
+/// A stranger's directory could lead the ranks to a false word.
+fn is_own_dir(place: &Path) -> bool {
+    unsafe extern "C" {
+        safe fn geteuid() -> u32;
     }
+    fs::symlink_metadata(place).is_ok_and(|found| found.is_dir() && found.uid() == geteuid())
+}
 
-    /// Succeeds if all ranks exit with 0. There is no time limit, since the launcher waits for them too.
-    fn await_all(mut self, wants_answer: bool) -> io::Result<()> {
-        self.children.iter_mut().try_for_each(hear)?;
-        if let Some(parent) = &mut self.parent {
-            parent.write_all(&ALL_IS_WELL)?;
-            if wants_answer || !self.children.is_empty() {
-                hear(parent)?;
-            }
-        }
-        for child in &mut self.children {
-            // One that wants no answer has gone.
-            child.write_all(&ALL_IS_WELL).ok();
-        }
-        Ok(())
+fn remove_meeting_place() {
+    if let Some(place) = MEETING_PLACE.lock().take() {
+        fs::remove_dir_all(place).ok();
     }
 }
 
-fn hear(from: &mut TcpStream) -> io::Result<()> {
-    from.read_exact(&mut [0])
-}
-
-fn dial(address: SocketAddr, secret: Secret) -> io::Result<TcpStream> {
-    // The parent could not listen.
-    if address.port() == 0 {
-        return Err(io::ErrorKind::NotConnected.into());
-    }
-    let mut stream = TcpStream::connect_timeout(&address, timeouts::HUB_CONNECT)?;
-    stream.write_all(&secret)?;
-    Ok(stream)
-}
-
-/// Takes so many connections that show the `secret`. All of those have been made already.
-fn accept(listener: &TcpListener, count: usize, secret: Secret) -> io::Result<Vec<TcpStream>> {
-    listener.set_nonblocking(true)?;
-    let began = Instant::now();
-    let mut children = Vec::new();
-    while children.len() < count {
-        if began.elapsed() > timeouts::HUB_CONNECT {
-            return Err(io::ErrorKind::TimedOut.into());
-        }
-        let Ok((mut stream, _)) = listener.accept() else {
-            std::thread::sleep(timeouts::HUB_GRACE);
-            continue;
-        };
-        let mut shown = Secret::default();
-        stream.set_read_timeout(Some(timeouts::ENDING_SECRET))?;
-        if stream.read_exact(&mut shown).is_ok() && shown == secret {
-            stream.set_read_timeout(None)?;
-            children.push(stream);
-        }
-    }
-    Ok(children)
+fn say_no_good_end(why: &str) {
+    say(format!(
+        "{why}, so nothing will show that the job has ended well. The files that it has in doubt or has \
+         deleted stay as after a crash"
+    ));
 }
 
 fn awaits_good_end() -> bool {
@@ -141,31 +87,75 @@ extern "C" fn ending_prepare(job: MpiComm) {
     }
     let tree = Tree::connect(job);
     if tree.is_none() && job.rank == 0 {
-        say("the ranks cannot connect to each other, so nothing will show that the job has ended well. The \
-             files that it has in doubt or has deleted stay as after a crash. SHEAF_INTERFACE \
-             chooses the network"
-            .into());
+        say_no_good_end(
+            "the ranks cannot connect to each other (SHEAF_INTERFACE chooses the network)",
+        );
     }
-    *WITNESSES.lock() = tree.map_or(Witnesses::Unreachable, Witnesses::Connected);
+    *WITNESSES.lock() = tree.map_or(Witnesses::None, Witnesses::Connected);
+}
+
+#[c_function]
+extern "C" fn ending_prepare_alone(job: MpiComm, name: u64, may_all_have_layer: bool) {
+    let Comm { rank, size: ranks, .. } = job.into();
+    if !may_all_have_layer {
+        if awaits_good_end() {
+            say_no_good_end("some of the job's ranks lack the layer or its settings");
+        }
+        return;
+    }
+    let places = meeting_places(sheaf_paths::name_of_job_or_launch(name));
+    if awaits_good_end() {
+        let make = |place: &&PathBuf| {
+            // Another rank may have made it.
+            fs::DirBuilder::new().mode(0o700).create(place).ok();
+            is_own_dir(place)
+        };
+        let Some(place) = places.iter().find(make) else {
+            return say_no_good_end(
+                "the ranks have nowhere to meet (SHEAF_EVERY_RANK=1 makes up for that)",
+            );
+        };
+        *MEETING_PLACE.lock() = Some(place.clone());
+    }
+    *WITNESSES.lock() = Witnesses::ToMeet { places, rank, ranks };
+}
+
+#[c_function]
+extern "C" fn ending_meet() {
+    let mut witnesses = WITNESSES.lock();
+    let Witnesses::ToMeet { places, rank, ranks } = &*witnesses else { return };
+    let place = places.iter().find(|place| is_own_dir(place));
+    let tree = place.and_then(|place| Tree::connect_through(place, *rank, *ranks).ok());
+    if tree.is_none() && awaits_good_end() {
+        remove_meeting_place();
+        say_no_good_end("some of the job's ranks lack the layer, or cannot be reached");
+    }
+    *witnesses = tree.map_or(Witnesses::None, Witnesses::Connected);
 }
 
 #[c_function]
 unsafe extern "C" fn ending_by_rename(new: *const c_char, job: u64) {
     // SAFETY: the C library has just taken it for a terminated string.
-    let Some(place) = Place::of(unsafe { CStr::from_ptr(new) }.to_bytes()) else { return };
-    // After an error the file stays in doubt until the job has ended well.
-    sheaf_paths::note_rename(&place, job).ok();
+    let new = unsafe { CStr::from_ptr(new) }.to_bytes();
+    if fs::metadata(OsStr::from_bytes(new)).is_ok_and(|found| found.is_dir()) {
+        sheaf_paths::settle_moved();
+        sheaf_file::settle_moved();
+    } else if let Some(place) = env::var_os("SHEAF_PATHS").and_then(|_| Place::of(new)) {
+        // After an error the file stays in doubt until the job has ended well.
+        sheaf_paths::note_rename(&place, job).ok();
+    }
 }
 
 #[c_function(on_panic = false)]
 unsafe extern "C" fn ending_of_directory(dir: *const c_char) -> bool {
     // SAFETY: as above.
     let dir = OsStr::from_bytes(unsafe { CStr::from_ptr(dir) }.to_bytes());
-    sheaf_paths::clear_for_removal(dir.as_ref())
+    sheaf_paths::clear_for_removal(dir.as_ref()) || sheaf_file::clear_for_removal(dir.as_ref())
 }
 
 #[c_function]
 extern "C" fn ending_with_error() {
+    remove_meeting_place();
     if !sheaf_file::awaits_error_exit() && !sheaf_paths::awaits_error_exit() {
         return;
     }
@@ -188,12 +178,13 @@ extern "C" fn ending_with_error() {
 
 #[c_function]
 extern "C" fn ending_with_success() {
-    let witnesses = std::mem::replace(&mut *WITNESSES.lock(), Witnesses::Unreachable);
+    let witnesses = std::mem::replace(&mut *WITNESSES.lock(), Witnesses::None);
     let has_ended_well = match witnesses {
-        Witnesses::None => true,
         Witnesses::Connected(tree) => tree.await_all(awaits_good_end()).is_ok(),
-        Witnesses::Unreachable => false,
+        // What is left to do is only tidying.
+        _ => !awaits_good_end(),
     };
+    remove_meeting_place();
     if !has_ended_well {
         return;
     }

@@ -1,6 +1,8 @@
 //! Deleting a stored file, also before the job has a name.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
 
 use parking_lot::Mutex;
 use sheaf::Status;
@@ -54,6 +56,29 @@ pub fn remove(name: &FileName, job: u64) -> Result<()> {
         session.wait(session.store().remove_in(Session::job_draft(job, name, true), name))
     };
     removed.inspect(|()| looks::take_down(session, name))
+}
+
+/// Follows a program's `rmdir` of `dir` that has failed. If only deleted files are in the way, this removes them,
+/// and says so. Pinned checkpoints wait for the job's good end.
+pub fn clear_for_removal(dir: &Path) -> bool {
+    let clear = || {
+        let session = existing_session()?;
+        let store = session.store();
+        let mut deleted = BTreeMap::new();
+        for entry in fs::read_dir(dir.canonicalize().ok()?).ok()? {
+            let path = entry.ok()?.path().into_os_string().into_string().ok()?;
+            let suffixes = [".sheaf", ".sheaf.json", ""];
+            let file = suffixes.into_iter().find_map(|suffix| path.strip_suffix(suffix))?;
+            let name = session.wait(store.stored_name(&FileName::new(file).ok()?)).ok()?;
+            let deleter = session.wait(store.marked_newest(&name)).ok()??.deleter()?;
+            let record = session.wait(store.file(&name)).ok()?;
+            record.checkpoints.iter().all(|kept| kept.pin.is_none()).then_some(())?;
+            deleted.insert(name, deleter);
+        }
+        let remove = |(name, job)| endings::decide(&name, Undecided::Change(job)).ok();
+        deleted.into_iter().try_for_each(remove)
+    };
+    clear().is_some()
 }
 
 /// Tells the job's other processes what this one has read and deleted while the job had no name.

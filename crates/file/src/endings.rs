@@ -1,13 +1,18 @@
 //! What this process has left undecided in stored files, until its job has ended well.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::fs;
 use std::io::Write;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf::SheafError;
 use sheaf::drafts::{FileName, RunId};
 use sheaf_core::AttemptId;
 use sheaf_core::provisional::{Mark, Verdict, notice};
+use sheaf_net::above_standard;
 
 use crate::session::{existing_session, session};
 use crate::{Result, looks};
@@ -21,17 +26,79 @@ pub enum Undecided {
     Unfinished(Option<AttemptId>),
 }
 
-static UNDECIDED: Mutex<BTreeMap<FileName, Undecided>> = Mutex::new(BTreeMap::new());
+/// A descriptor of a file's directory, by which that is found if the program renames it.
+type Directory = Option<Arc<fs::File>>;
+
+/// So many directories are held open at most, since the program may need the descriptors.
+const MOST_DIRECTORIES: usize = 32;
+
+/// A name may be there twice, if a renamed directory has had it before.
+static UNDECIDED: Mutex<Vec<(FileName, Directory, Undecided)>> = Mutex::new(Vec::new());
+
+fn folder() -> Option<PathBuf> {
+    let site = existing_session()?.site();
+    site.cluster.folder.and_then(|_| site.path.canonicalize().ok())
+}
+
+fn path_of(dir: &fs::File) -> Option<PathBuf> {
+    fs::read_link(format!("/proc/self/fd/{}", dir.as_raw_fd())).ok()
+}
+
+/// The name that a `file` has now, which was in this `dir`.
+fn present_name(file: &FileName, dir: &Directory) -> FileName {
+    let moved = || {
+        let dir = path_of(dir.as_ref()?).filter(|path| path.exists())?;
+        let path = dir.strip_prefix(folder()?).ok()?.join(Path::new(file.as_str()).file_name()?);
+        FileName::new(path.to_str()?).ok()
+    };
+    moved().unwrap_or_else(|| file.clone())
+}
+
+fn forget(file: &FileName) {
+    UNDECIDED.lock().retain(|(name, dir, _)| name != file || present_name(name, dir) != *file);
+}
 
 pub fn remember(file: &FileName, undecided: Undecided) {
-    UNDECIDED.lock().insert(file.clone(), undecided);
+    forget(file);
+    let mut list = UNDECIDED.lock();
+    let hold = || {
+        let (parent, _) = file.as_str().rsplit_once('/')?;
+        let path = folder()?.join(parent);
+        let mut held = Vec::from_iter(list.iter().filter_map(|(_, dir, _)| dir.clone()));
+        held.sort_by_key(|dir| dir.as_raw_fd());
+        held.dedup_by_key(|dir| dir.as_raw_fd());
+        let open = || above_standard(|| fs::File::open(&path)).ok().map(Arc::new);
+        let same = held.iter().find(|dir| path_of(dir).as_ref() == Some(&path)).cloned();
+        same.or_else(|| (held.len() < MOST_DIRECTORIES).then(open)?)
+    };
+    let dir = hold();
+    list.push((file.clone(), dir, undecided));
+}
+
+/// Follows a rename by the program. If that has moved a directory, its saves there are over.
+pub fn settle_moved() {
+    let list = UNDECIDED.lock().clone();
+    for (file, dir, undecided) in list {
+        let name = present_name(&file, &dir);
+        let (Undecided::Change(job), Some(session)) = (undecided, existing_session()) else {
+            continue;
+        };
+        let newest = || session.wait(session.store().marked_newest(&name)).unwrap_or_default();
+        // A deletion waits for the job's end, and so does this after an error.
+        if name != file
+            && newest().is_some_and(|newest| newest.awaited_job() == Some(job))
+            && decide(&name, undecided).is_ok()
+        {
+            UNDECIDED.lock().retain(|(other, dir, _)| present_name(other, dir) != name);
+        }
+    }
 }
 
 /// Follows a commit by the `job`, on the rank that has made it.
 pub fn note_commit(file: &FileName, job: RunId, verdict: Verdict) {
     static TOLD_OF: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
     if verdict != Verdict::InDoubt {
-        UNDECIDED.lock().remove(file);
+        forget(file);
         return;
     }
     remember(file, Undecided::Change(job));
@@ -67,7 +134,7 @@ pub fn end_with_error() -> Vec<(FileName, SheafError)> {
 }
 
 pub fn is_undecided(file: &FileName) -> bool {
-    UNDECIDED.lock().contains_key(file)
+    UNDECIDED.lock().iter().any(|(name, ..)| name == file)
 }
 
 /// Whether anything of this process's depends on how its job ends.
@@ -78,11 +145,14 @@ pub fn awaits_good_end() -> bool {
 /// Follows the job's good end. Gives the files that could not be told of it.
 pub fn end_well() -> Vec<(FileName, SheafError)> {
     let undecided = std::mem::take(&mut *UNDECIDED.lock());
-    let try_one = |(file, undecided)| decide(&file, undecided).err().map(|error| (file, error));
+    let try_one = |(file, dir, undecided)| {
+        let file = present_name(&file, &dir);
+        decide(&file, undecided).err().map(|error| (file, error))
+    };
     undecided.into_iter().filter_map(try_one).collect()
 }
 
-fn decide(file: &FileName, undecided: Undecided) -> Result<()> {
+pub fn decide(file: &FileName, undecided: Undecided) -> Result<()> {
     let session = session()?;
     let store = session.store();
     match undecided {

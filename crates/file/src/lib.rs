@@ -55,9 +55,11 @@ pub use sheaf_fs::Signpost;
 
 pub use self::access::{Access, AccessRuns, Strides};
 pub use self::coherence::{answer_claims, answer_recall, lock_for_access, lock_for_resize, size};
-pub use self::deleting::{delete, note_under_name};
+pub use self::deleting::{clear_for_removal, delete, note_under_name};
 pub use self::draft::OpenOptions;
-pub use self::endings::{awaits_error_exit, awaits_good_end, end_well, end_with_error};
+pub use self::endings::{
+    awaits_error_exit, awaits_good_end, end_well, end_with_error, settle_moved,
+};
 pub use self::file::OpenFile;
 pub use self::held::{ConnectHolders, HeldPart, Holders, answer_without_a_thread};
 pub use self::holdings::Peers;

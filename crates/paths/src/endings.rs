@@ -41,6 +41,16 @@ pub fn forget(place: &Place, job: u64, undecided: Undecided) {
     list().remove(&(place.identity(), job, undecided));
 }
 
+/// Follows a rename by the program. If that has moved a directory, its saves there are over.
+pub fn settle_moved() {
+    let has_moved =
+        |place: &Place| Place::at(&place.path).is_none_or(|it| it.identity() != place.identity());
+    list().retain(|&(_, job, undecided), place| {
+        // After an error the file waits for the job's end.
+        !(undecided == Undecided::Save && has_moved(place) && doubt::settle(place, job).is_ok())
+    });
+}
+
 /// The files that this process has deleted, whose room a write may need.
 pub fn deleted() -> Vec<Place> {
     let list = list();

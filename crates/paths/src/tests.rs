@@ -118,8 +118,10 @@ fn old_versions(path: &Path, suffix: &str) -> Vec<String> {
     paths.filter(|path| path.extension() == Some(suffix.as_ref())).map(|path| text(&path)).collect()
 }
 
-/// Whether nothing is left beside the file, once an open has removed the version that was replaced last.
+/// Whether nothing is left beside the file, but for the version that was replaced last.
 fn is_tidy(path: &Path) -> bool {
+    let place = Place::at(path).unwrap();
+    crate::replaced::remove_all(&place);
     Open::new(path, 1, true).unwrap().end(Ending::Commit).unwrap();
     !path.with_file_name("sheaf-incomplete").exists()
 }

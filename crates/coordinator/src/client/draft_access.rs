@@ -172,6 +172,7 @@ impl DraftAccess {
         let first = self.client.last();
         let policy = self.attempt(&first).retry.without_probes();
         let mut retries = policy.start("draft");
+        let mut has_lacked_room = false;
         loop {
             let context = &self.client.recent().await.context;
             let refusals = context.servers.out_of_touch_refusals();
@@ -183,6 +184,9 @@ impl DraftAccess {
                 return Err(given_up(self.owner));
             }
             if error.status == Status::NoSpace {
+                if std::mem::replace(&mut has_lacked_room, true) {
+                    Box::pin(context.free_kept_versions(true)).await;
+                }
                 context.make_room(self.owner, &BTreeSet::new(), true).await.ok();
                 self.has_made_room.store(true, Relaxed);
             }

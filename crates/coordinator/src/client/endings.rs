@@ -151,18 +151,35 @@ impl Context {
         }
     }
 
-    /// Removes the files that any job has deleted, for a write that needs their room. Those with pins stay.
-    pub(crate) async fn remove_all_deleted(&self) -> Result<(), SheafError> {
-        for file in self.backend.files(self).await?.into_keys() {
+    /// For a write that lacks room. Removes what no refusal names: the older checkpoints of deleted files, and
+    /// what was kept for a doubt that is settled. Only if there is none of that, and this `is_last_resort`, the
+    /// older half of the deleted files go. Those with pins stay. Says whether there was anything that may go.
+    pub(crate) async fn free_kept_versions(&self, is_last_resort: bool) -> bool {
+        if !self.frees_deleted_files {
+            return false;
+        }
+        let (mut deleted, mut has_freed) = (Vec::new(), false);
+        for (file, record) in self.backend.files(self).await.unwrap_or_default() {
             // A file that is damaged or closed to this user must not keep the others.
             let Ok(Some(newest)) = self.backend.marked_newest(self, &file).await else { continue };
-            if newest.deleter().is_some()
-                && let Ok(seen) = self.backend.file(self, &file).await
-                && !has_pins(&seen)
-            {
-                self.remove_deleted(&file, &newest, &seen).await.ok();
+            if newest.mark.is_none() || (newest.deleter().is_some() && has_pins(&record)) {
+                continue;
+            }
+            for number in record.spare_under(&newest, self.cluster.keep) {
+                has_freed |= self.backend.remove_one(self, &file, number).await.is_ok();
+            }
+            deleted.extend(newest.deleter().map(|_| (file, newest)));
+        }
+        if is_last_resort && !has_freed {
+            deleted.sort_by_key(|(_, newest)| newest.time);
+            for (file, newest) in &deleted[..deleted.len().div_ceil(2)] {
+                if let Ok(seen) = self.backend.file(self, file).await
+                    && !has_pins(&seen)
+                {
+                    self.remove_deleted(file, newest, &seen).await.ok();
+                }
             }
         }
-        Ok(())
+        has_freed || !deleted.is_empty()
     }
 }

@@ -20,7 +20,7 @@ use crate::Context;
 pub enum Freed {
     /// All that this try was to free is free.
     All,
-    /// Other room has come, so a dead job's was not waited for.
+    /// Other room has come, so a dead job's was not waited for, or a deleted file's was not taken.
     PerhapsEnough,
 }
 
@@ -61,10 +61,9 @@ impl Context {
         revoked: &BTreeSet<Epoch>,
         is_first_try: bool,
     ) -> Result<Freed, SheafError> {
-        if self.frees_deleted_files {
-            Box::pin(self.remove_all_deleted()).await.ok();
-        }
-        self.backend.make_room(self, attempt, revoked, is_first_try).await
+        let has_kept_versions = Box::pin(self.free_kept_versions(!is_first_try)).await;
+        let freed = self.backend.make_room(self, attempt, revoked, is_first_try).await?;
+        Ok(if has_kept_versions && is_first_try { Freed::PerhapsEnough } else { freed })
     }
 
     /// Removes the files of damaged checkpoints that jobs have set aside.

@@ -10,6 +10,11 @@ use crate::{Checkpoint, FileName, SheafError, Status};
 /// A message names at most so many checkpoints.
 const MOST_NAMED: usize = 4;
 
+/// What a record shows of a checkpoint.
+fn condition_of(kept: &KeptCheckpoint) -> Condition {
+    if kept.pin.is_some() { Condition::Pinned } else { Condition::Whole(kept.first_number()) }
+}
+
 impl File {
     /// Lets the checkpoints expire that the `new` one pushes out of a file that is to `keep` so many.
     pub(super) fn expire_under(&mut self, new: &KeptCheckpoint, keep: u32) {
@@ -19,24 +24,24 @@ impl File {
         };
         self.checkpoints.pop_if(is_replaced);
         let mut expiry = Expiry::new(keep, new);
-        let expires = |old: &&KeptCheckpoint| match old.pin {
-            Some(_) => expiry.expires(old.number, Condition::Pinned),
-            None => expiry.expires(old.number, Condition::Whole(old.first_number())),
-        };
+        let expires = |old: &&KeptCheckpoint| expiry.expires(old.number, condition_of(old));
         let expiring = self.checkpoints.iter().rev().filter(expires);
         let mut expiring = Vec::from_iter(expiring.map(|old| old.number));
         expiring.reverse();
         self.reclaim(&expiring);
     }
 
-    /// Lets those expire that were kept for a doubt, which is settled. Unless the file has a number
-    /// of its own, it keeps that `of_cluster`.
-    pub fn expire_surplus(&mut self, of_cluster: u32) {
-        let keep = self.settle_keep(None, of_cluster);
-        if let Some(newest) = self.checkpoints.pop() {
-            self.expire_under(&newest, keep);
-            self.checkpoints.push(newest);
-        }
+    /// The checkpoints that may yield their room under the `newest`, which has its mark. Unless the file has a
+    /// number of its own, it keeps that `of_cluster`.
+    pub fn spare_under(&self, newest: &KeptCheckpoint, of_cluster: u32) -> Vec<Checkpoint> {
+        let is_deleted = newest.deleter().is_some();
+        let keep = if is_deleted { 1 } else { self.clone().settle_keep(None, of_cluster) };
+        let mut expiry = Expiry::new(keep, newest);
+        let older = self.checkpoints.iter().rev().filter(|old| old.number < newest.number);
+        let surplus = older.filter(|old| expiry.expires(old.number, condition_of(old)));
+        // A save decides on the others, since it looks at whether those that stay are whole.
+        let earlier = newest.save.as_ref().map(|save| save.earlier).unwrap_or_default();
+        surplus.map(|old| old.number).filter(|old| is_deleted || earlier.has(*old)).collect()
     }
 
     /// Drops the checkpoints of these `numbers`, which rise. They then count as expired.
