@@ -2,22 +2,35 @@
 
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, PoisonError};
 use std::time::Instant;
 
 use sheaf_core::timeouts;
+use sheaf_fs::is_on_local_disk;
 
 use crate::entry::Status;
 use crate::place::{Place, free_bytes};
 use crate::replaced::{self, Pointer};
 use crate::{earlier, endings, offspring, writers};
 
+/// What this process has found when a write last lacked room.
+struct LastTry {
+    /// When it last removed a version.
+    freed_at: Option<Instant>,
+    /// Whether the disk has shown that room at once.
+    has_room_come: bool,
+    /// How many bytes were free when the write failed.
+    free: u64,
+}
+
 /// Removes the old versions that this process can find on the disk of the file that it is `writing`, and
 /// says whether the write is worth another try. A process that `is_rank` also takes other jobs' versions.
 pub fn free_room_for_write(writing: BorrowedFd, is_rank: bool) -> bool {
-    static FREED_AT: Mutex<Option<Instant>> = Mutex::new(None);
-    let mut freed_at = FREED_AT.lock().unwrap_or_else(PoisonError::into_inner);
+    static LAST_TRY: Mutex<LastTry> =
+        Mutex::new(LastTry { freed_at: None, has_room_come: false, free: 0 });
+    let mut last = LAST_TRY.lock().unwrap_or_else(PoisonError::into_inner);
+    let free = || rustix::fs::fstatvfs(writing).map_or(0, |space| free_bytes(&space));
+    let free_before = free();
     let mut has_freed = false;
     for (path, _) in replaced::remembered() {
         let Some(place) = Place::at(&path).filter(|it| shares_disk(it, writing)) else { continue };
@@ -43,26 +56,28 @@ pub fn free_room_for_write(writing: BorrowedFd, is_rank: bool) -> bool {
         has_freed |= replaced::free_room(place) > 0;
     }
     // Another rank's removal may still be under way, and Lustre frees the room only afterwards.
-    let is_room_coming = freed_at.is_some_and(|at| at.elapsed() < timeouts::PATH_ROOM_RETURN);
+    let is_room_coming = last.freed_at.is_some_and(|at| at.elapsed() < timeouts::PATH_ROOM_RETURN);
     if !has_freed && !is_room_coming {
-        has_freed = give_up_earlier_version(writing) || give_up_deleted_version(&places, writing);
+        has_freed = give_up_earlier_version(writing);
+    }
+    // A deleted file may be the only save, so it stays if another rank may have freed enough since the write failed.
+    let has_grown = std::mem::replace(&mut last.free, free_before) < free_before;
+    let is_local = |place: &Place| is_on_local_disk(&place.dir.path()).unwrap_or(false);
+    let has_waited =
+        last.freed_at.is_some_and(|at| at.elapsed() > timeouts::PATH_LOCAL_ROOM_RETURN);
+    let is_room_back =
+        last.has_room_come || !is_room_coming || (has_waited && places.iter().all(is_local));
+    if !has_freed && !has_grown && is_room_back {
+        has_freed = replaced::free_last_room(&places) > 0;
     }
     if has_freed {
-        *freed_at = Some(Instant::now());
+        last.freed_at = Some(Instant::now());
+        last.has_room_come = free() > free_before;
     }
-    has_freed || is_room_coming
+    has_freed || is_room_coming || has_grown
 }
 
-/// A deleted file may be the only save, so it goes only if the write would fail again. Another rank may have freed
-/// room since this one's write has failed.
-fn give_up_deleted_version(places: &[Place], writing: BorrowedFd) -> bool {
-    static FREE_AT_LAST_TRY: AtomicU64 = AtomicU64::new(0);
-    let free = rustix::fs::fstatvfs(writing).map_or(0, |space| free_bytes(&space));
-    let has_grown = FREE_AT_LAST_TRY.swap(free, Ordering::Relaxed) < free;
-    has_grown || replaced::free_last_room(places) > 0
-}
-
-/// Then come the [`earlier`] versions of the files that this process has open. The copy of a
+/// These are the [`earlier`] versions of the files that this process has open. The copy of a
 /// file's previous version is never given up, since a crash would then leave no whole one.
 fn give_up_earlier_version(writing: BorrowedFd) -> bool {
     let mut open = writers::all().into_iter().filter(|(place, _)| shares_disk(place, writing));

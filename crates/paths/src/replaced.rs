@@ -16,7 +16,7 @@ use sheaf_core::comm::Comm;
 
 use crate::entry::{Entry, Version};
 use crate::error::{if_present, insist};
-use crate::place::{Listed, Note, Place};
+use crate::place::{INCOMPLETE, Listed, Note, Place};
 use crate::{endings, kept, offspring, outdated, room_watch};
 
 const VERSION: &str = "version";
@@ -171,10 +171,27 @@ fn device(place: &Place) -> Option<u64> {
 
 /// For a write that would fail otherwise. As [`kept::free_last_room`], for the files near these `places`.
 pub fn free_last_room(places: &[Place]) -> u64 {
-    let places = Vec::from_iter(places.iter().flat_map(places_with_versions));
-    let freed = kept::free_last_room(&places);
-    places.iter().for_each(Place::remove_empty_dirs);
-    freed
+    let free_near = |dirs: &[Place]| {
+        let places = Vec::from_iter(dirs.iter().flat_map(places_with_versions));
+        let spare = places.iter().map(|place| remove_all(place) + kept::free_room(place)).sum();
+        let freed = if spare > 0 { spare } else { kept::free_last_room(&places) };
+        places.iter().for_each(Place::remove_empty_dirs);
+        freed
+    };
+    match free_near(places) {
+        // A model may save into a new directory each time, and its dead jobs have then left their files in the others.
+        0 => free_near(&Vec::from_iter(places.iter().flat_map(in_dirs_beside))),
+        freed => freed,
+    }
+}
+
+/// A place in each directory that lies beside that of `place`, and that has a `sheaf-incomplete`.
+fn in_dirs_beside(place: &Place) -> Vec<Place> {
+    let dirs = place.path.ancestors().nth(2).into_iter().filter_map(|dir| dir.read_dir().ok());
+    let beside = dirs.flatten().flatten().filter(|it| it.file_type().is_ok_and(|it| it.is_dir()));
+    let with_versions = beside.map(|it| it.path()).filter(|dir| dir.join(INCOMPLETE).is_dir());
+    let places = with_versions.filter_map(|dir| Place::at(&dir.join("any")));
+    places.filter(|other| device(other) == device(place)).collect()
 }
 
 /// As [`free_room`], and then [`free_last_room`], until at least `wanted` bytes are freed. Gives how many.

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Promise 12. A language may close a file whose save is unfinished. So the version that a close replaces must stay in sheaf-incomplete,
-until the file is next opened for writing, or every rank has finalized and exited with 0. The file is renamed, or is written in place."""
+until the file's next commit, or every rank has finalized and exited with 0. The file is renamed, or is written in place."""
 from pathlib import Path
 
 from in_place import linked, old_versions
@@ -38,12 +38,12 @@ def expect(case: str, where: Path, file: str, replaced: list[str]) -> None:
 for make in [lambda: folder(rst=b"o" * 16), linked]:
     for failing, replaced in [(-1, []), (0, ["o16"]), (3, ["o16"]), (4, ["o16"])]:
         where = make()
-        require(not Mpi("mpich", 5, where, [client, failing]).wait(200).hung, "the job hung")
+        require(not Mpi("mpich", 5, where, [client, failing], SHEAF_UPDATES="rst").wait(200).hung, "the job hung")
         expect(f"rank {failing} exits with 1", where, "a5o11", replaced)
     where = make()
     Mpi("mpich", 2, where, f"{SAVE} {SAVE.replace(',a,', ',b,')} barrier crash", SHEAF_UPDATES="rst").wait(200)
     expect("a crash after two saves", where, "b4o12", ["a4o12"])
-    for mode, replaced in [("r", ["a4o12"]), ("w", [])]:
+    for mode in "rw":
         require(Mpi("mpich", 1, where, f"open,0,world,{mode},rst close,0").wait(200).is_clean, "the restart failed")
-        expect(f"a restart with the mode {mode}", where, "b4o12", replaced)
+        expect(f"a restart with the mode {mode}", where, "b4o12", ["a4o12"])
 verdict(not wrong, "; ".join(wrong) or "the replaced version stayed just as long as it should")

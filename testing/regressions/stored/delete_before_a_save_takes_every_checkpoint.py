@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Row 254. A model empties its restart file by MPI_File_delete, and dies before the next commit. The restart must be refused,
-and its advice must bring the last save back. The bytes must go at the next commit, or when the job ends well."""
+and its advice must bring the last save back. The bytes must go at the next whole commit, or when the job ends well."""
 from saving import judge, whole
 
 
@@ -14,7 +14,9 @@ def story(new_model):
     yield "a restart after a failed exit", model.restart(), "refused"
     model.job("delete field:2:0 crash")
     yield "a restart after a commit", model.restart(), "22"
-    yield "the versions that are left", model.versions(), {"22"}
+    yield "the versions that are left after a shorter save", model.versions(), {whole(1), "22"}
+    model.job("delete whole:3 crash")
+    yield "the versions that are left after a whole one", model.versions(), {whole(3)}
     model.job("delete")
     yield "a restart after a good end", model.restart(), "missing"
     yield "what that has left", (model.versions(), model.leftovers()), (set(), [])

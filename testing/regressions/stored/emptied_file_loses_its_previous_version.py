@@ -12,7 +12,8 @@ def story(new_model):
         yield f"the previous version is kept after {steps}", whole(1) in model.versions(), True
     model = new_model()
     model.job("whole:1 field:2:0 emptied:3:0 crash")
-    yield "a restart after an emptying has followed a provisional close", model.restart(), "33"
+    yield "a restart after an emptying has followed a close in doubt", model.restart(), "refused"
+    yield "the last version that was not in doubt is kept", whole(1) in model.versions(), True
 
 
 judge(story, ("segments", "flat", "servers", "ordinary"))

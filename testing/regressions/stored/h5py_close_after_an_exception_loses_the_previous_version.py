@@ -1,8 +1,10 @@
 #!/usr/bin/python3
-"""What no design can give. An exception ends h5py's `with` after one of two fields, and its close is the same call as after a whole save.
-So half a save is committed. In every store, the guide's step must then bring the previous version back."""
+"""Row 250. An exception ends h5py's `with` after one of two fields, and its close is the same call as after a whole save.
+So half a save is committed. The job's error exit must have the restart refused, and in every store its command must bring the previous version back."""
+import re
+
 from every_store import Paths, name_in, on_every_store
-from steps import Launch, require, verdict
+from steps import Launch, require, run, verdict
 
 PROGRAM = """
 import sys
@@ -26,18 +28,17 @@ with h5py.File(path, "w" if value else "r", driver="mpio", comm=world) as file:
 def problems(store):
     def job(value):
         with Launch(store, ["/usr/bin/python3", "-c", PROGRAM, name_in(store, "rst.h5"), value], 2) as it:
-            require(it.ends() and (it.process.returncode != 0) == (value == 2), f"the job of {value} went wrong: {it.err()[-300:]}")
-            return it.out().strip()
+            require(it.ends() and (not value or (it.process.returncode != 0) == (value == 2)), f"the job of {value} went wrong: {it.err()[-300:]}")
+            return it.out().strip(), it.err()
 
     job(1)
     job(2)
-    require((half := job(0)) == "2 0", f"the close after the exception left {half}")
-    if isinstance(store, Paths):
-        for replaced in store.dir.glob("sheaf-incomplete/rst.h5.*.replaced"):
-            replaced.replace(store.dir / "rst.h5")
-    else:
-        store.sheaf("rm", "rst.h5", "--after", 1)
-    return [] if (found := job(0)) == "1 1" else [f"the restart read {found}"]
+    half, said = job(0)
+    command = re.search(r"To go back to it, run(?:: (.*)| `sheaf (.*?)`)", said)
+    if half or not command:
+        return [f"the restart after the exception read {half!r}, and said {said[-300:]}"]
+    run("sh", "-c", command[1]) if isinstance(store, Paths) else store.sheaf(*command[2].split())
+    return [] if (found := job(0)[0]) == "1 1" else [f"the restart read {found}"]
 
 
 wrong = on_every_store(problems)

@@ -54,10 +54,18 @@ class Run:
         out = self.dir / new_name(8)
         return b"" if self.store.sheaf("export", self.name + suffix, out).returncode else out.read_bytes()
 
+    def restart(self):
+        """A job that reads the file. If an error exit has put that in doubt, its user first keeps it as it is."""
+        restart = self.job(0, "show finalize")
+        if named := re.search(r"has exited with an error.*as it is, run `(sheaf )?([^`]*)`", restart.err()):
+            self.store.sheaf(*named[2].split()) if named[1] else run("sh", "-c", named[2])
+            restart = self.job(0, "show finalize")
+        return restart
+
     def left_by(self, steps):
         """What a restart reads after these steps with the value 2, and what is in the unfinished file that it names."""
         said = self.job(2, steps).err()
-        restart = self.job(0, "show finalize")
+        restart = self.restart()
         named = re.search(r"\S+\.incomplete|[^\s']*sheaf-incomplete/[^\s']+", restart.err())
         if bool(named) != ("is not committed" in said):
             return f"only one of the job and the restart says so: {said[-300:]} {restart.err()[-300:]}"

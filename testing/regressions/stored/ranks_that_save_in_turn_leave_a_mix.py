@@ -7,12 +7,14 @@ from saving import judge, whole
 def story(new_model):
     for order in (0, 1), (1, 0):
         closes = [f"rank:{value}:{rank}" for value in (1, 2) for rank in order]
-        for count, wanted in (2, "refused"), (3, "refused"), (4, whole(2)):
+        for count in 2, 3, 4:
             model = new_model()
             model.job(" ".join(closes[:count]) + " crash")
-            yield f"a restart after {closes[:count]}", model.restart(), wanted
+            yield f"a restart after {closes[:count]}", model.restart(), "refused"
             if count == 3:
                 yield f"going back after {closes[:count]}", model.after_going_back(), whole(1)
+            if count == 4:
+                yield f"keeping the file after {closes}", model.after_accepting(), whole(2)
 
 
 judge(story, ("segments", "flat", "servers", "ordinary"))

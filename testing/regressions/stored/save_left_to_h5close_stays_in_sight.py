@@ -24,7 +24,7 @@ def problems(store):
         if has_earlier:
             saves.job(1, "create a b close finalize")
         said = saves.job(2, steps).err()
-        restart = saves.job(0, "show finalize")
+        restart = saves.restart()
         named = re.search(r"\S+\.incomplete|\S*sheaf-incomplete/\S+", restart.err())
         found = restart.out().strip(), named and saves.job(0, "show finalize", named[0]).out().strip()
         if found != due:

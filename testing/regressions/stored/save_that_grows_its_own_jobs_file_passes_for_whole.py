@@ -8,7 +8,7 @@ def story(new_model):
     model = new_model()
     model.job("emptied:1:0 field:1:1 field:2:2 field:2:1 field:2:0 field:3:2 crash")
     yield "a restart", model.restart(), "refused"
-    yield "a word that the ends of its saves are in doubt", "cannot tell at which closes" in model.said, True
+    yield "a word that the ends of its saves are in doubt", "only likely" in model.said and "certain" not in model.said, True
 
     model = new_model()
     model.job("emptied:1:0 field:1:1")

@@ -78,6 +78,8 @@ pub const PATH_ROOM_LOOK_AT_MOST: Duration = Duration::from_secs(60);
 
 /// How long a write that finds no room is tried again after replaced versions have been removed.
 pub const PATH_ROOM_RETURN: Duration = Duration::from_secs(5);
+/// How long it waits on a local disk before it takes a deleted file's room. Only another rank's removal can be late there.
+pub const PATH_LOCAL_ROOM_RETURN: Duration = Duration::from_millis(500);
 
 /// The pauses between tries to finish a change to an ordinary file that cannot be taken back: 20 s in
 /// all. To give up may leave the file torn, which is worse than a late call.
