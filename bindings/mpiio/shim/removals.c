@@ -17,9 +17,10 @@ static bool is_ranks_call(void *caller) {
     return !is_core && is_rank && getpid() == rank_process;
 }
 
-static int after_rename(int result, int dir, const char *path, void *caller) {
+static int after_rename(int result, int old_dir, const char *old, int dir, const char *path, void *caller) {
     if (result != 0 || !is_ranks_call(caller)) return result;
     int number = errno;
+    note_removal(old_dir, old);
     char *whole = NULL;
     if (dir == AT_FDCWD || *path == '/' || asprintf(&whole, "/proc/self/fd/%d/%s", dir, path) > 0) {
         ending_by_rename(whole ?: path, known_job_name());
@@ -30,15 +31,15 @@ static int after_rename(int result, int dir, const char *path, void *caller) {
 }
 
 int rename(const char *old, const char *new) {
-    return after_rename(NEXT(rename)(old, new), AT_FDCWD, new, CALLER);
+    return after_rename(NEXT(rename)(old, new), AT_FDCWD, old, AT_FDCWD, new, CALLER);
 }
 
 int renameat(int old_dir, const char *old, int new_dir, const char *new) {
-    return after_rename(NEXT(renameat)(old_dir, old, new_dir, new), new_dir, new, CALLER);
+    return after_rename(NEXT(renameat)(old_dir, old, new_dir, new), old_dir, old, new_dir, new, CALLER);
 }
 
 int renameat2(int old_dir, const char *old, int new_dir, const char *new, unsigned flags) {
-    return after_rename(NEXT(renameat2)(old_dir, old, new_dir, new, flags), new_dir, new, CALLER);
+    return after_rename(NEXT(renameat2)(old_dir, old, new_dir, new, flags), old_dir, old, new_dir, new, CALLER);
 }
 
 int rmdir(const char *path) {

@@ -133,10 +133,6 @@ pub fn end_with_error() -> Vec<(FileName, SheafError)> {
     files.into_iter().rev().filter_map(try_one).collect()
 }
 
-pub fn is_undecided(file: &FileName) -> bool {
-    UNDECIDED.lock().iter().any(|(name, ..)| name == file)
-}
-
 /// Whether anything of this process's depends on how its job ends.
 pub fn awaits_good_end() -> bool {
     !UNDECIDED.lock().is_empty()

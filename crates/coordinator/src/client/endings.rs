@@ -18,6 +18,12 @@ fn has_pins(record: &File) -> bool {
     record.checkpoints.iter().any(|kept| kept.pin.is_some())
 }
 
+/// The checkpoint that a user goes back to, and the mark that this gives it.
+pub struct Choice {
+    kept: KeptCheckpoint,
+    mark: Mark,
+}
+
 impl StoreClient {
     /// The newest checkpoint that `file` has in this very store, with its mark.
     pub async fn marked_newest(
@@ -88,9 +94,14 @@ impl StoreClient {
         Ok(())
     }
 
-    /// Comes before [`Self::go_back`], so that jobs may open checkpoint `number` if a refusal has named it.
-    pub async fn settle_chosen(&self, file: &FileName, number: Checkpoint) {
-        self.context.for_job().settle_chosen(file, number).await
+    /// Comes before [`Self::go_back`], since only the newest checkpoint knows which versions its refusal names.
+    pub async fn choice_of(&self, file: &FileName, number: Checkpoint) -> Option<Choice> {
+        self.context.for_job().choice_of(file, number).await
+    }
+
+    /// Follows [`Self::go_back`], so that jobs may open the checkpoint that it has reached.
+    pub async fn settle_chosen(&self, file: &FileName, choice: Option<Choice>) {
+        self.context.for_job().settle_chosen(file, choice).await
     }
 
     /// Lets every job open `file` as it is, although the last to change or delete it has not ended well.
@@ -117,23 +128,23 @@ impl StoreClient {
 }
 
 impl Context {
-    /// Comes before going back to checkpoint `number` of `file`, since only the newest knows which versions its
-    /// refusal names. Any other stays in doubt if it is.
-    pub(crate) async fn settle_chosen(&self, file: &FileName, number: Checkpoint) {
-        // If this fails, the next open says what to do.
-        let Ok(Some(newest)) = self.backend.marked_newest(self, file).await else { return };
+    /// What going back to checkpoint `number` of `file` settles. One that no refusal names stays in doubt if it is.
+    pub(crate) async fn choice_of(&self, file: &FileName, number: Checkpoint) -> Option<Choice> {
+        let newest = self.backend.marked_newest(self, file).await.ok()??;
         if newest.save.is_none() && newest.mark.is_none() {
-            return;
+            return None;
         }
-        let Ok(record) = self.backend.file(self, file).await else { return };
-        let Some(kept) = record.checkpoints.iter().find(|kept| kept.number == number) else {
-            return;
-        };
-        let is_named = newest.caution_for(number).is_some();
-        let may_be_in_doubt = kept.is_provisional() && !is_named;
-        if !may_be_in_doubt && record.check_no_pin_after(file, number).is_ok() {
-            let mark = if newest.is_of_marked_file() { Mark::Chosen } else { Mark::Settled };
-            self.backend.mark(self, file, kept, mark).await.ok();
+        let record = self.backend.file(self, file).await.ok()?;
+        let kept = record.checkpoints.into_iter().find(|kept| kept.number == number)?;
+        let is_whole = !kept.is_provisional() || newest.caution_for(number).is_some();
+        let mark = if newest.is_of_marked_file() { Mark::Chosen } else { Mark::Settled };
+        is_whole.then_some(Choice { kept, mark })
+    }
+
+    pub(crate) async fn settle_chosen(&self, file: &FileName, choice: Option<Choice>) {
+        if let Some(Choice { kept, mark }) = choice {
+            // If this fails, the next open says what to do.
+            self.backend.mark(self, file, &kept, mark).await.ok();
         }
     }
 
@@ -155,7 +166,7 @@ impl Context {
     /// what was kept for a doubt that is settled. Only if there is none of that, and this `is_last_resort`, the
     /// older half of the deleted files go. Those with pins stay. Says whether there was anything that may go.
     pub(crate) async fn free_kept_versions(&self, is_last_resort: bool) -> bool {
-        if !self.frees_deleted_files {
+        if self.frees_deleted_files.is_none() {
             return false;
         }
         let (mut deleted, mut has_freed) = (Vec::new(), false);
@@ -177,6 +188,7 @@ impl Context {
                     && !has_pins(&seen)
                 {
                     self.remove_deleted(file, newest, &seen).await.ok();
+                    self.take_signpost_down_if_removed(file).await;
                 }
             }
         }
