@@ -477,6 +477,11 @@ impl File {
         }
         self.is_set_aside = false;
         self.expire_under(&new, keep);
+        if let Some(old) = self.checkpoints.last_mut()
+            && let Some(mark) = old.mark_after_deletion()
+        {
+            old.mark = Some(mark.into());
+        }
         self.checkpoints.push(new);
         if self.checkpoints.len() > MAX_KEPT || stored_size(self) > MAX_RECORD {
             return Err(Status::NoSpace.because(format!(

@@ -12,7 +12,7 @@ use crate::codec::at_most;
 use crate::draft::{DraftBase, MAX_MEMBERS};
 use crate::expiry::Pin;
 use crate::records::KeptCheckpoint;
-use crate::{AttemptId, ByteRange, Checkpoint, FileName, RunId, SheafError};
+use crate::{AttemptId, ByteRange, Checkpoint, FileName, RunId, SheafError, Status};
 
 /// What has become of a checkpoint since its commit.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ pub enum Mark {
     Settled,
     /// Its user has gone back to it in a marked file, which stays marked.
     Chosen,
-    /// Its close may have been cut short, and its job has exited with an error.
+    /// Its close may have been cut short, and its job has exited with an error. Or it was deleted while in doubt.
     Failed,
     /// The job whose drafts have this name has deleted the file, and has not ended well.
     DeletedBy(RunId, BeforeDeletion),
@@ -93,7 +93,29 @@ impl KeptCheckpoint {
         Mark::DeletedBy(job, BeforeDeletion { is_settled, is_marked: self.is_of_marked_file() })
     }
 
-    /// Fails a reader of this checkpoint of `file`, if it is in doubt.
+    /// The mark that it has again once a commit has followed its deletion, if it was deleted. Otherwise a copy of it
+    /// would pass for a deleted file.
+    pub fn mark_after_deletion(&self) -> Option<Mark> {
+        self.deleter().map(|_| match (self.is_in_doubt(), self.is_of_marked_file()) {
+            (true, _) => Mark::Failed,
+            (false, true) => Mark::Chosen,
+            (false, false) => Mark::Settled,
+        })
+    }
+
+    /// As [`Self::check_settled`], for one that is not the newest. The advice there would remove later saves.
+    pub fn check_settled_as_older(&self, file: &FileName) -> Result<(), SheafError> {
+        if !self.is_in_doubt() {
+            return Ok(());
+        }
+        Err(Status::Conflict.because(format!(
+            "checkpoint {} of {file} is from a close through MPI-IO that is not known to have ended a \
+             save, so it may mix two saves, or lack a part. See `sheaf ls {file}` for the others",
+            self.number
+        )))
+    }
+
+    /// Fails a reader of this checkpoint of `file`, which is the newest, if it is in doubt.
     pub fn check_settled(&self, file: &FileName) -> Result<(), SheafError> {
         match (self.is_in_doubt(), self.deleter()) {
             (false, _) => Ok(()),

@@ -108,6 +108,11 @@ impl InFolder {
                     };
                     // If this fails, the other members catch up from the checkpoint.
                     draft.update(rule).await.ok();
+                    if let Some(old) = newest.record.checkpoints.last().filter(|_| base.is_deleted)
+                    {
+                        // It has expired unless it is pinned, or is kept for a doubt.
+                        self.undelete(old).await.ok();
+                    }
                     if !newest.exists() {
                         self.folder.forget_reads(id).await;
                     }
@@ -131,6 +136,15 @@ impl InFolder {
             // That call has its outcome.
             owner.id.call.0 += 1;
             backoff.wait(&owner.context.host).await;
+        }
+    }
+
+    /// Follows a commit on top of the checkpoint `old`, whose file was deleted.
+    async fn undelete(&self, old: &KeptCheckpoint) -> Result<(), SheafError> {
+        let mark = self.folder.mark_of(old).await?.map(Box::new);
+        match (KeptCheckpoint { mark, ..old.clone() }).mark_after_deletion() {
+            Some(mark) => self.folder.write_mark(old, mark).await,
+            None => Ok(()),
         }
     }
 
