@@ -7,7 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use crate::entry::Version;
+use crate::entry::{Entry, Version};
 use crate::error::{Error, outlast_faults};
 use crate::place::{INCOMPLETE, Listed, Note, Place};
 use crate::{doubt, kept, replaced, trail, unfinished};
@@ -104,10 +104,14 @@ fn remove_versions(place: &Place) -> io::Result<()> {
 pub fn clear_for_removal(dir: &Path) -> bool {
     let clear = || {
         let Some(any) = Place::at(&dir.join("any")) else { return Ok(false) };
-        if any.dir.list()? != [INCOMPLETE] {
+        let names_in = |dir: &Entry| {
+            let names = dir.list()?.into_iter().filter(|name| name != "." && name != "..");
+            io::Result::Ok(Vec::from_iter(names))
+        };
+        if names_in(&any.dir)? != [INCOMPLETE] {
             return Ok(false);
         }
-        for name in any.incomplete_dir().list()? {
+        for name in names_in(&any.incomplete_dir())? {
             let Some(file) = name.as_bytes().strip_prefix(b".") else { continue };
             let place = any.neighbour(OsStr::from_bytes(file));
             // A trail's link is no directory.

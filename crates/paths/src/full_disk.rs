@@ -62,6 +62,7 @@ pub fn free_room_for_write(writing: BorrowedFd, is_rank: bool) -> bool {
     }
     // A deleted file may be the only save, so it stays if another rank may have freed enough since the write failed.
     let has_grown = std::mem::replace(&mut last.free, free_before) < free_before;
+    let has_grown = has_grown && !has_freed && replaced::has_last_room(&places);
     let is_local = |place: &Place| is_on_local_disk(&place.dir.path()).unwrap_or(false);
     let has_waited =
         last.freed_at.is_some_and(|at| at.elapsed() > timeouts::PATH_LOCAL_ROOM_RETURN);

@@ -185,6 +185,12 @@ pub fn free_last_room(places: &[Place]) -> u64 {
     }
 }
 
+/// Whether [`free_last_room`] may find anything to remove.
+pub fn has_last_room(places: &[Place]) -> bool {
+    let dirs = places.iter().cloned().chain(places.iter().flat_map(in_dirs_beside));
+    dirs.flat_map(|dir| places_with_versions(&dir)).any(|place| place.is_missing())
+}
+
 /// A place in each directory that lies beside that of `place`, and that has a `sheaf-incomplete`.
 fn in_dirs_beside(place: &Place) -> Vec<Place> {
     let dirs = place.path.ancestors().nth(2).into_iter().filter_map(|dir| dir.read_dir().ok());
