@@ -180,7 +180,9 @@ pub fn free_last_room(places: &[Place]) -> u64 {
     };
     match free_near(places) {
         // A model may save into a new directory each time, and its dead jobs have then left their files in the others.
-        0 => free_near(&Vec::from_iter(places.iter().flat_map(in_dirs_beside))),
+        0 if has_last_room(places) => {
+            free_near(&Vec::from_iter(places.iter().flat_map(in_dirs_beside)))
+        }
         freed => freed,
     }
 }
