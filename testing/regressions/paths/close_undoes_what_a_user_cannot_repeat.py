@@ -10,7 +10,8 @@ def after(change):
     file = where / "rst"
     os.setxattr(file, "user.note", b"1")
     give(where, 0o755), give(file, 0o644)
-    job = Mpi("mpich", 1, where, f"open,0,world,w,rst put,0,a,0,10 pause,{gate} close,0", before=as_user(OWNER), LD_PRELOAD=copy_of_layer())
+    job = Mpi("mpich", 1, where, f"open,0,world,w,rst put,0,a,0,10 pause,{gate} close,0", before=as_user(OWNER), LD_PRELOAD=copy_of_layer(),
+              SHEAF_UPDATES="rst")
     reaches(gate)
     change(file)
     gate.touch()

@@ -3,10 +3,9 @@
 Either all is as without the layer, or a call fails. None may fail if rank 0 comes first, or the program has removed
 the descriptor's file or closed it in time."""
 import itertools
-import os
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import HERE, Mpi, folder, program, require, runs, shim, verdict
+from rig import HERE, Mpi, folder, listing, program, require, runs, shim, verdict
 
 BEGIN = "1/open,0,self,wc,rst 1/put,0,a,0,4"
 SAVE = f"{BEGIN} 1/close,0 barrier"
@@ -42,7 +41,7 @@ def problem(flavour: str, steps: str) -> str | None:
         where = folder(rst=b"o" * 16)
         job = Mpi(flavour, 2, where, f"0/fopen,1,rst barrier {steps}", sheaf, preload=[NO_LEASES]).wait(300)
         require(not job.hung and (sheaf or job.is_clean), f"{steps}: {job}")
-        outcomes.append((job.is_clean, job.outcomes("fget"), runs(where / "rst"), os.listdir(where)))
+        outcomes.append((job.is_clean, job.outcomes("fget"), runs(where / "rst"), listing(where)))
     is_refused = "ERR_FILE_IN_USE" in job.outcomes("open") and "Close that descriptor" in job.err and runs(where / "rst") == "a4o12"
     if outcomes[0] == outcomes[1] or (is_refused and steps in MAY_FAIL):
         return None

@@ -51,7 +51,7 @@ def problem(flavour: str, how: str, failing: int) -> str | None:
         home.mkdir()
         (home / "rst").write_bytes(b"o" * 16)
     settings = {"SHEAF_EVERY_RANK": 1} if how == "setting" else {}
-    job = Mpi(flavour, 5, where, [CLIENTS[flavour], failing, how], **settings).wait(200)
+    job = Mpi(flavour, 5, where, [CLIENTS[flavour], failing, how], SHEAF_UPDATES="rst", **settings).wait(200)
     require(not job.hung and [runs(home / "rst") for home in homes] == ["a2o14", "a1o15"], f"{flavour}, {how}: {job}: {job.err}")
     found = [(old_versions(home, "replaced"), (home / "sheaf-incomplete").exists()) for home in homes]
     expected = ([], False) if failing < 0 else (["o16"], True)

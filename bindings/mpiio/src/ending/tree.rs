@@ -5,6 +5,7 @@
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::time::Instant;
 use std::{env, fs};
@@ -58,10 +59,9 @@ impl Tree {
         let is_one_machine = env::var("SLURM_STEP_NUM_NODES").is_ok_and(|count| count == "1");
         let listen = || {
             let listener = TcpListener::bind((listening_ip(is_one_machine)?, 0))?;
-            let address = listener.local_addr()?.to_string();
-            let unfinished = dir.join(format!("{rank}.new"));
-            fs::write(&unfinished, [&secret, address.as_bytes()].concat())?;
-            fs::rename(unfinished, dir.join(rank.to_string())).map(|()| listener)
+            // A link appears at one stroke, and takes no block of a disk that may be full.
+            let note = format!("{:032x} {}", u128::from_be_bytes(secret), listener.local_addr()?);
+            symlink(note, dir.join(rank.to_string())).map(|()| listener)
         };
         let listener = (children > 0).then(listen).transpose()?;
         let parent = parent_of(rank).map(|parent| dial_by_note(dir, parent)).transpose()?;
@@ -95,18 +95,20 @@ fn children_of(rank: u32, ranks: u32) -> usize {
     ranks.saturating_sub(first_child).min(MOST_CHILDREN) as usize
 }
 
+fn parse_note(note: &Path) -> Option<(SocketAddr, Secret)> {
+    let (secret, address) = note.to_str()?.split_once(' ')?;
+    Some((address.parse().ok()?, u128::from_str_radix(secret, 16).ok()?.to_be_bytes()))
+}
+
 /// Connects to the `parent`, once that has left its note in `dir`.
 fn dial_by_note(dir: &Path, parent: u32) -> io::Result<TcpStream> {
     let began = Instant::now();
     while began.elapsed() < timeouts::HUB_CONNECT {
         // This makes NFS forget that the note was missing. It fails once a rank has given up, and has removed it.
         fs::File::open(dir)?;
-        if let Ok(note) = fs::read(dir.join(parent.to_string())) {
-            let (secret, address) = note.split_first_chunk().ok_or(io::ErrorKind::InvalidData)?;
-            return dial(
-                String::from_utf8_lossy(address).parse().map_err(io::Error::other)?,
-                *secret,
-            );
+        if let Ok(note) = fs::read_link(dir.join(parent.to_string())) {
+            let (address, secret) = parse_note(&note).ok_or(io::ErrorKind::InvalidData)?;
+            return dial(address, secret);
         }
         std::thread::sleep(timeouts::HUB_GRACE);
     }
