@@ -17,7 +17,7 @@ struct comm {
 
 struct mode {
     bool is_valid, reads, writes, create, exclusive, truncate, append, delete_on_close, sequential;
-    bool is_hdf5, is_whole_job, is_update;
+    bool is_hdf5, is_whole_job, is_update, is_pnetcdf;
     uint64_t job;
 };
 
@@ -102,10 +102,20 @@ int core_abort(struct core_file *file);
 void core_announce_end(struct core_file *file);
 bool core_must_wait_to_end(struct core_file *file);
 void core_finish(void);
-/* Collective, in MPI_Finalize. Lets the second function wait for the other ranks of the `job`. */
+/* Collective, in MPI_Finalize. Lets ending_with_success wait for the other ranks of the `job`. */
 void ending_prepare(struct comm job);
+/* In its place if a collective call could hang. The ranks of the job of this `name` then call the second after
+ * MPI_Finalize. */
+void ending_prepare_alone(struct comm job, uint64_t name, bool may_all_have_layer);
+void ending_meet(void);
 /* Says that this process has finalized MPI, and is exiting with 0. */
 void ending_with_success(void);
+/* Says that it is exiting with another status, or is aborting the job. */
+void ending_with_error(void);
+/* Says that this `job` has renamed a file to `path`. */
+void ending_by_rename(const char *path, uint64_t job);
+/* Removes what is kept of a directory's removed files, if nothing else is in it, and says whether it has. */
+bool ending_of_directory(const char *path);
 /* For a thread of the shim's. The program's thread-local data could fill a stack of the usual size. */
 size_t core_stack_size(void);
 /* MPI_Finalize closes the files in the order of these numbers, the oldest first among equals. */
