@@ -1207,7 +1207,7 @@ contains
     integer(c_intptr_t), target :: first
     do at = 1, size(lent)
       first = address(lent(at)%array%data)
-      if (first == 0 .or. lent(at)%refusal /= "") cycle
+      if (first == 0 .or. lent(at)%bytes == 0 .or. lent(at)%refusal /= "") cycle
       if (.not. is_mapped_memory(first)) then
         ! A sandbox may refuse the question, and a GPU's memory is refused for what it is.
         if (is_mapped_memory(address(c_loc(first))) .and. c_reach(cells(first=first, width=1)) /= 0) return
