@@ -20,14 +20,16 @@ At first nothing recorded a poll. If the root died while it answered, some ranks
 | Record every poll | One write to the store in every step, which the poll exists to avoid |
 | Never fail, and say "go on" after a loss | The next save fails alike on all. But a job would compute for nothing until then |
 | Confirm "stop" by an ordinary call | It would wait for a save in the background |
-| **Record only what is not "go on"** | Chosen. The root records "stop" before it tells anybody. A rank without an answer proposes "go on" if its vote may have reached the root, and otherwise failure. The first proposal counts |
+| Record only what is not "go on" | Built in 31e4349b. The root recorded "stop" before it told anybody. A tester then turned the folder read-only, and a healthy job waited for ever |
+| Confirm only "stop" by a second poll | A rank without an answer must then guess "go on", since others may have had that. The same tester had a rank told to go on against its own flag |
+| **Confirm every answer by a second poll** | Chosen. Whoever finishes that knows that all ranks have the answer. Only a rank whose poll fails asks the store. It proposes the answer if it has that, and otherwise failure. The first proposal counts, and nobody guesses. It takes twice as long |
 
-A rank that has lost the tree never votes again, so in the next poll it knows that no answer exists, and proposes failure. All survivors thus fail together, at most a step or two after the loss.
+A rank that has lost the tree never votes again, so in the next poll it knows that no answer exists, and proposes failure. All survivors thus fail together.
 A full folder has only two spare records to link, and a poll has four ends. So a poll has three slots there, each of which says yes or no.
 
 ## What it takes
 
-`regressions/interfaces/stopper.c` asks 2,000 times in a row. These are the medians of its slowest rank, in three runs of a release build on 32 idle cores.
+`regressions/interfaces/stopper.c` asks 2,000 times in a row. With one poll for each question, these were the medians of its slowest rank, in three runs of a release build on 32 idle cores.
 
 | ranks | nodes | microseconds |
 | ---: | ---: | ---: |

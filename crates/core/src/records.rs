@@ -100,7 +100,7 @@ pub struct Run {
     pub decided_at: u64,
     /// The latest call whose lease lapsed without losing the run. See [`Self::note_lapse`].
     pub lapsed_in: Option<Call>,
-    /// The ends of the [polls](crate::tree::Poll) that a rank could still ask about.
+    /// The ends of the [polls](crate::tree::Poll) in which a rank has got no result.
     pub polls: std::collections::BTreeMap<u64, crate::tree::PollEnd>,
 }
 

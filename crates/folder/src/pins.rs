@@ -122,8 +122,11 @@ impl Change {
         }
         // Even if nothing has changed now: an earlier try may have died before this.
         folder.sync_dir(&dir).await?;
-        if checkpoints.get(number).await?.and_then(|it| it.description.ok()) != Some(new) {
-            return Err(folder.undone(&dir));
+        match checkpoints.get(number).await?.map(|found| found.description) {
+            Some(Ok(found)) if found == new => {}
+            // The rename and the sync have succeeded, and nothing shows that they were undone.
+            Some(Err(why)) if why.status == Status::Unavailable => {}
+            _ => return Err(folder.undone(&dir)),
         }
         self.check_turn().await
     }

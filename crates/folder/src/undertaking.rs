@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use sheaf_core::expiry::Pin;
 use sheaf_core::folder::Ticket;
-use sheaf_core::records::{Identity, changed_during_removal};
+use sheaf_core::records::{Identity, KeptCheckpoint, changed_during_removal};
 use sheaf_core::{AttemptId, Checkpoint, FileName, Report, SheafError, Status, timeouts};
 
 use super::Folder;
@@ -38,6 +38,14 @@ pub struct Undertaking {
     effect: Effect,
     /// A record of the call's success, which takes no further room to link.
     success: String,
+}
+
+/// How much of an undertaking anybody can see.
+enum Progress {
+    None,
+    /// This checkpoint is the newest of those that have yet to go.
+    Part(Checkpoint),
+    All,
 }
 
 fn success() -> Verdict {
@@ -113,11 +121,24 @@ impl Folder {
         {
             let may_pass = matches!(error.status, Status::Unavailable | Status::NoSpace);
             let is_early = self.host.now() < began + timeouts::FOLDER_UNRECORDED;
-            match self.has_begun(&undertaking).await? {
-                has_begun if may_pass && (has_begun || is_early) => return Err(error),
+            let failure = match self.progress_of(&undertaking).await? {
+                Progress::None if may_pass && is_early => return Err(error),
+                Progress::Part(_) | Progress::All if may_pass => return Err(error),
+                Progress::None => Some(error),
+                Progress::Part(newest) => Some(error.status.because(format!(
+                    "{} has gone back only as far as checkpoint {newest}: {}",
+                    undertaking.file, error.message
+                ))),
                 // Another job has changed the file since.
-                true => {}
-                false => return self.record_result(ticket, Verdict::Decided(Err(error))).await,
+                Progress::All => None,
+            };
+            if let Some(error) = failure {
+                // A flat file is replaced before any checkpoint goes.
+                let now = self.checkpoints(&undertaking.file)?.record().await?;
+                if let Some(newest) = now.checkpoints.last() {
+                    self.catch_up(&undertaking.file, newest).await;
+                }
+                return self.record_result(ticket, Verdict::Decided(Err(error))).await;
             }
         }
         match self.record_result(ticket, success()).await {
@@ -143,16 +164,28 @@ impl Folder {
         }
     }
 
-    /// Whether anybody can see that the change has been made, in whole or in part.
-    async fn has_begun(&self, undertaking: &Undertaking) -> Result<bool, SheafError> {
+    async fn progress_of(&self, undertaking: &Undertaking) -> Result<Progress, SheafError> {
         let now = self.checkpoints(&undertaking.file)?.record().await?;
         Ok(match &undertaking.effect {
-            Effect::Pin(seen, pin) => now
-                .checkpoints
-                .iter()
-                .any(|kept| (kept.number, Some(kept.attempt)) == *seen && kept.pin == *pin),
+            Effect::Pin(seen, pin) => {
+                let is_unknown = |(number, why): &&(Checkpoint, SheafError)| {
+                    *number == seen.0 && why.status == Status::Unavailable
+                };
+                if let Some((_, why)) = now.damaged.iter().find(is_unknown) {
+                    return Err(why.clone());
+                }
+                let is_done = |kept: &KeptCheckpoint| {
+                    (kept.number, Some(kept.attempt)) == *seen && kept.pin == *pin
+                };
+                if now.checkpoints.iter().any(is_done) { Progress::All } else { Progress::None }
+            }
+            // The newest goes first. An older one may only have expired.
             Effect::GoBack { later, .. } => {
-                later.iter().any(|gone| now.identities().all(|it| it != *gone))
+                match now.identities().filter(|it| later.contains(it)).max_by_key(|it| it.0) {
+                    None => Progress::All,
+                    Some(left) if later.iter().all(|it| it.0 <= left.0) => Progress::None,
+                    Some((newest, _)) => Progress::Part(newest),
+                }
             }
         })
     }

@@ -26,20 +26,27 @@ impl Voter {
     /// all that survive, and so is an error.
     pub async fn vote(&mut self, ballot: Ballot) -> Result<Ballot, SheafError> {
         let poll = self.next_poll;
-        self.next_poll += 1;
-        // The ranks of a command all fail if one is lost, whichever tally each has come to.
-        let is_recorded = !matches!(ballot, Ballot::Tally(_));
-        let (why, proposed) = match self.ask_leader(Vote { poll, ballot }).await {
-            Ballot::Refused(why) => return Err(Status::Invalid.because(why)),
-            Ballot::Failed(why) => (why, PollEnd::Failed),
-            Ballot::InDoubt(why) => (why, PollEnd::GoOn),
-            result => return Ok(result),
+        // The ranks of a command all fail if one is lost, whichever tally each has come to. After a loss this rank
+        // does not vote, so no other can have a result.
+        let is_recorded = !matches!(ballot, Ballot::Tally(_)) && self.loss.is_none();
+        let result = self.ask_leader(ballot).await;
+        let to_confirm = PollEnd::to_confirm(&result);
+        let last = match to_confirm {
+            Some(_) => self.ask_leader(Ballot::GoOn).await,
+            None => result.clone(),
         };
+        let why = match (last, result) {
+            (Ballot::Failed(why), _) => why,
+            (_, Ballot::Refused(why)) => return Err(Status::Invalid.because(why)),
+            (_, result) => return Ok(result),
+        };
+        let proposed = to_confirm.unwrap_or(PollEnd::Failed);
         self.loss = Some(why.clone());
-        if !is_recorded {
-            return Err(Status::PeerLost.because(why));
-        }
-        match self.context.end_poll(self.run, poll, proposed).await {
+        let end = match is_recorded {
+            true => self.context.end_poll(self.run, poll, proposed).await,
+            false => PollEnd::Failed,
+        };
+        match end {
             PollEnd::GoOn => Ok(Ballot::GoOn),
             PollEnd::Stop => Ok(Ballot::Stop),
             PollEnd::Refused => Err(Status::Invalid.because("a rank has given a bad argument")),
@@ -47,13 +54,15 @@ impl Voter {
         }
     }
 
-    async fn ask_leader(&self, vote: Vote) -> Ballot {
+    async fn ask_leader(&mut self, ballot: Ballot) -> Ballot {
+        let vote = Vote { poll: self.next_poll, ballot };
+        self.next_poll += 1;
         if let Some(why) = &self.loss {
             return Ballot::Failed(why.clone());
         }
-        let lost = if self.leader.is_closed() { Ballot::Failed } else { Ballot::InDoubt };
         let answer = self.leader.call(&vote).await;
-        answer
-            .unwrap_or_else(|why| lost(format!("rank {} lost its node's leader: {why}", self.rank)))
+        answer.unwrap_or_else(|why| {
+            Ballot::Failed(format!("rank {} lost its node's leader: {why}", self.rank))
+        })
     }
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""Rows 67 and 116: if a save in the background fails and nobody has waited for it, the next begin or the leave returns that failure. Two saves of two
-files fail in turn, and the second was begun without `status`. The third begin returns the first failure, and the second is never returned.
-CONTROL=1 gives the second begin a `status`."""
+"""Rows 67 and 116: if a save in the background fails and nobody has waited for it, the next begin or the leave returns that failure. Two
+saves of two files fail in turn, and the second was begun without `status`. The third begin returns the first failure, and the second is
+never returned. CONTROL=1 gives the second begin a `status`."""
 import os
 import sys
 from pathlib import Path
@@ -30,4 +30,7 @@ end
 """
 (SCRATCH / "model.f90").write_text(SOURCE.replace(" SECOND", ", status=heard(1)" if os.environ.get("CONTROL") else ""))
 heard = [int(word) for word in run(build("gfortran", SCRATCH / "model.f90"), **Folder().env).split()]
-verdict({INVALID, CONFLICT} <= set(heard), f"saves have failed with INVALID and CONFLICT, and the model hears {[NAMES[it] for it in heard if it]}")
+verdict(
+    {INVALID, CONFLICT} <= set(heard),
+    f"saves have failed with INVALID and CONFLICT, and the model hears {[NAMES[it] for it in heard if it]}",
+)

@@ -1,7 +1,8 @@
 #!/usr/bin/python3
-"""Rows 13 and 69: a status is true, and a reader gives its own checkpoint. A run has started from a spin-up, so its job script has SHEAF_FROM. Its analysis
-compares it with a control run, by `sheaf.load(name, cluster=control)`. The control has no such file, and the call gives the spin-up's cells as the
-control's. So do `sheaf.open` and xarray. `sheaf diff --other` says that there is none. CONTROL=1 leaves SHEAF_FROM unset."""
+"""Rows 13 and 69: a status is true, and a reader gives its own checkpoint. A run has started from a spin-up, so its job script has
+SHEAF_FROM. Its analysis compares it with a control run, by `sheaf.load(name, cluster=control)`. The control has no such file, and the call
+gives the spin-up's cells as the control's. So do `sheaf.open` and xarray. `sheaf diff --other` says that there is none. CONTROL=1 leaves
+SHEAF_FROM unset."""
 import os
 import sys
 from pathlib import Path

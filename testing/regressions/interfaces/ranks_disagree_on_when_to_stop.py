@@ -44,8 +44,8 @@ def lose(case):
     what, who = case
     limits = {"sleep": {"SHEAF_LATENESS": 10}, "pause": {"SHEAF_SILENCE": 5}}.get(what, {})
     ends, has_saved = stop(6, 3, gone=who, AT=7, WHO=who, WHAT=what, **limits)
-    # Ranks that have lost their leader cannot tell whether it has answered others, so all may go on for that step.
-    check(f"rank {who} does {what}", (ends in ({(PEER_LOST, 7, 1)}, {(PEER_LOST, 8, 1)}) or ends, has_saved), (True, False))
+    # A rank may be lost while the answer to the step before is still on its way, but the others have that answer.
+    check(f"rank {who} does {what}", (ends == {(PEER_LOST, 7, 1)} or ends, has_saved), (True, False))
 
 
 with ThreadPoolExecutor(4) as pool:

@@ -21,7 +21,8 @@ for is_linked in False, True:
         wrong.append(f"linked {is_linked}: the restart gave {restart.lines}")
     (where / "other").unlink()
     # The save is shorter than the file was, so the version that it replaces outlasts its job.
-    left = lambda: [path.suffix for path in where.glob("sheaf-incomplete/[!.]*")]
+    def left(where=where):
+        return [path.suffix for path in where.glob("sheaf-incomplete/[!.]*")]
     if not Mpi("mpich", 2, where, SAVE).wait(100).is_clean or runs(where / "rst") != "a16" or left() != [".replaced"]:
         wrong.append(f"linked {is_linked}: with room, the save left {[path.name for path in where.rglob('*')]}")
 verdict(not wrong, "; ".join(wrong) or "the file was left as it was until there was room")

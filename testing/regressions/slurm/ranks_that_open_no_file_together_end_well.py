@@ -13,7 +13,7 @@ for mpi in debians_mpis():
         path = "sheaf:rst" if route == "stored" else folder.dir / "rst"
         env = folder.env if route == "stored" else {"SHEAF_PATHS": folder.dir}
 
-        def job(steps, without_layer="none"):
+        def job(steps, without_layer="none", mpi=mpi, saver=saver, route=route, folder=folder, path=path, env=env):
             script = f'[ $SLURM_PROCID = {without_layer} ] || export LD_PRELOAD={mpi.layer}; exec "$@"'
             done = attempt("env", "-C", folder.dir, "srun", "--quiet", f"--mpi={mpi.plugin}", "-N2", "-n2", "env",
                            *(f"{name}={value}" for name, value in env.items()), "sh", "-c", script, "sh", saver, path, *steps.split())

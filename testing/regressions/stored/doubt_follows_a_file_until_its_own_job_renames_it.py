@@ -1,10 +1,12 @@
 #!/usr/bin/python3
-"""Row 250. Under SHEAF_PATHS a job dies between the opens of a save, and its script moves the file to another directory. The restart must be
-refused there, and the refusal's command must bring the last save to that place. If the job has renamed the file or its directory itself,
+"""Row 250. Under SHEAF_PATHS a job dies between the opens of a save, and its script moves the file to another directory. The restart must
+be refused there, and the refusal's command must bring the last save to that place. If the job has renamed the file or its directory itself,
 the save is over, and the restart must read it although the job has died since."""
+import os
+import re
 import errno
 
-from rotating import *
+from rotating import Chain, require, verdict
 
 SAVE = "field,{0},b,0 field,{0},b,1 field,{0},b,2"
 found, due = {}, {}

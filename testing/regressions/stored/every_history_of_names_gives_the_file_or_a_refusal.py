@@ -3,12 +3,13 @@
 files. Every read, by MPI-IO, C or Fortran, must give what it gives without Sheaf, or be refused with a reason. A path that is empty may
 also give the last save that was made there. One to which nothing has been copied or moved must not be refused.
 SEEDS=FIRST:END chooses other histories."""
+import os
 import random
 import re
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from rotating import *
+from rotating import HERE, PROGRAM, Chain, Cluster, compiled, layer, require, verdict
 
 FORTRAN = compiled(HERE / "reads_old.f90", "-w", cc="mpif90.mpich")
 SEEDS = range(*map(int, os.environ.get("SEEDS", "0:28").split(":")))
@@ -103,7 +104,7 @@ def follow(seed, route):
         printed = chain.job(words, FORTRAN if kind == "fortran" else PROGRAM, may_fail=True).split()
         reads = [(step, *due) for step, due in steps if isinstance(due, tuple)]
         has_failed = chain.status == 3 or (chain.status != 0) != ("crash" in words)
-        for (step, due, last, is_touched), found in zip(reads, printed):
+        for (step, due, last, is_touched), found in zip(reads, printed, strict=False):
             found, _, parts = found.replace("cold", "missing").partition(":")
             # Only a flat file can be read without MPI-IO, or by another name.
             needs_flat = step.startswith(("read", "open")) or step.endswith("previous")

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-"""Rows 242 and 250. SHEAF_KEEP_EVERY pins no close from the middle of a save, but the version with which the job has ended well. A file
-may still keep such closes. `sheaf ls` must show which those may be, and a restart after going back to one that no refusal names must be refused."""
+"""Rows 242 and 250. SHEAF_KEEP_EVERY pins no close from the middle of a save, but the version with which the job has ended well. A file may
+still keep such closes. `sheaf ls` must show which those may be, and a restart after going back to one that no refusal names must be
+refused."""
 import json
 
 from saving import judge, whole

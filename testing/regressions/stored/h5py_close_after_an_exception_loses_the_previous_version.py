@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""Row 250. An exception ends h5py's `with` after one of two fields, and its close is the same call as after a whole save.
-So half a save is committed. The job's error exit must have the restart refused, and in every store its command must bring the previous version back."""
+"""Row 250. An exception ends h5py's `with` after one of two fields, and its close is the same call as after a whole save. So half a save is
+committed. The job's error exit must have the restart refused, and in every store its command must bring the previous version back."""
 import re
 
 from every_store import Paths, name_in, on_every_store
@@ -28,7 +28,10 @@ with h5py.File(path, "w" if value else "r", driver="mpio", comm=world) as file:
 def problems(store):
     def job(value):
         with Launch(store, ["/usr/bin/python3", "-c", PROGRAM, name_in(store, "rst.h5"), value], 2) as it:
-            require(it.ends() and (not value or (it.process.returncode != 0) == (value == 2)), f"the job of {value} went wrong: {it.err()[-300:]}")
+            require(
+                it.ends() and (not value or (it.process.returncode != 0) == (value == 2)),
+                f"the job of {value} went wrong: {it.err()[-300:]}",
+            )
             return it.out().strip(), it.err()
 
     job(1)

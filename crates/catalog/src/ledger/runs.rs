@@ -91,7 +91,6 @@ impl Ledger {
             if let Some(end) = record.polls.get(&poll) {
                 return Ok(*end);
             }
-            record.polls.retain(|other, _| *other > poll || !proposed.has_all_votes());
             record.polls.insert(poll, proposed);
             transaction.put(&Key::run(run), &record);
             Ok(proposed)

@@ -81,13 +81,22 @@ impl Subject {
             Location::Folder(dir, _, from) => [Some(dir), from],
             Location::Cluster(file, ..) => [Some(file), None],
         };
-        Self(clients.into_iter().flat_map(paths).collect())
+        Self(clients.into_iter().flat_map(paths).map(|path| path.map(without_parents)).collect())
     }
 
     pub fn and_file(mut self, path: &Path) -> Result<Self> {
-        self.0.push(Some(std::path::absolute(path)?));
+        self.0.push(Some(without_parents(std::path::absolute(path)?)));
         Ok(self)
     }
+}
+
+/// Resolves a `path` as far as its last `..`. Links further on may lead to other names on each node.
+fn without_parents(path: PathBuf) -> PathBuf {
+    let resolve = || {
+        let start = path.ancestors().find(|start| start.ends_with(".."))?;
+        Some(start.canonicalize().ok()?.join(path.strip_prefix(start).ok()?))
+    };
+    resolve().unwrap_or(path)
 }
 
 impl CrewOption {

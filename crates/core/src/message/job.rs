@@ -210,10 +210,8 @@ pub enum Ballot {
     Tally(crate::tree::Tally),
     /// A rank has this mistake in its arguments.
     Refused(String),
-    /// A rank is lost or late, so no poll can end any more. The root has given this one no result.
+    /// A rank is lost or late, so no poll can end any more.
     Failed(String),
-    /// As `Failed`, but the root may have given this one a result. This is never a vote.
-    InDoubt(String),
 }
 
 /// Every rank below the asker has left the job.

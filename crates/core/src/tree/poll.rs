@@ -1,16 +1,16 @@
 //! A leader's part in a *poll*, by which the ranks agree whether to stop.
 //!
 //! Votes go up the tree and the result comes down, as in a call. But polls have numbers of their own,
-//! and the store has no record of one that says to go on. So a poll is quick, and does not wait for a call in the background.
+//! and the store has no record of them while no rank is lost. So a poll is quick, and does not wait for a call in the background.
 //!
 //! # Invariants
 //!
 //! 1. A result has the vote of every child, unless it is a failure. Only the root makes one.
 //! 2. A vote that is repeated counts once, and gets the same result.
 //! 3. After a failure the tree fails every later poll.
-//! 4. All ranks that survive get one [`PollEnd`]. The store gives each poll the first that is proposed. The root
-//!    proposes any result but "go on" before it tells anybody. A rank that gets no result proposes "go on" if others
-//!    may have got one, and otherwise failure. So the job may take one more step before all its ranks fail.
+//! 4. All ranks that survive get one [`PollEnd`]. A result counts only once a second poll has shown that all ranks
+//!    have it. If either fails, the store gives the end that is first proposed: the result, by a rank that has
+//!    it, or else failure.
 
 use std::collections::BTreeSet;
 
@@ -33,18 +33,14 @@ pub enum PollEnd {
 }
 
 impl PollEnd {
-    /// What the root must record before it tells anybody of this `result`.
-    pub fn to_record(result: &Ballot) -> Option<Self> {
+    /// The end that a `result` stands for. A failure needs no second poll, and a tally gets none.
+    pub fn to_confirm(result: &Ballot) -> Option<Self> {
         match result {
+            Ballot::GoOn => Some(Self::GoOn),
             Ballot::Stop => Some(Self::Stop),
             Ballot::Refused(_) => Some(Self::Refused),
-            _ => None,
+            Ballot::Tally(_) | Ballot::Failed(_) => None,
         }
-    }
-
-    /// Whether only the root proposes it. All ranks have then voted, and none will ask about an earlier poll.
-    pub fn has_all_votes(self) -> bool {
-        matches!(self, Self::Stop | Self::Refused)
     }
 }
 
@@ -102,7 +98,7 @@ impl PollResults {
     /// Keeps the `result` of a poll.
     pub fn record(&mut self, poll: u64, result: Ballot) {
         match result {
-            Ballot::Failed(_) | Ballot::InDoubt(_) => self.failure = Some(result),
+            Ballot::Failed(_) => self.failure = Some(result),
             _ => self.last = Some((poll, result)),
         }
     }

@@ -14,8 +14,7 @@ impl Job {
     /// these calls. All ranks call this, and get the same answer. It does not wait for a save in the background.
     ///
     /// # Errors
-    /// If a rank is lost or late, which is final for the job. All others get the error from the same call,
-    /// which may be the one after the loss.
+    /// If a rank is lost or late, which is final for the job. All others get the error from the same call.
     pub fn should_stop(&mut self, flag: bool) -> Result<bool, SheafError> {
         let is_late = self.pace.must_stop(SystemTime::now(), self.is_saving());
         self.vote(if flag || is_late { Ballot::Stop } else { Ballot::GoOn })

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use sheaf_coordinator::Context;
 use sheaf_core::message::job::{Ballot, Vote};
 use sheaf_core::timeouts;
-use sheaf_core::tree::{ChildId, LeaderEvent, PollEnd, describe_late};
+use sheaf_core::tree::{ChildId, LeaderEvent, describe_late};
 use sheaf_net::{Incoming, Link};
 
 use super::neighbour::NeighbourLost;
@@ -17,8 +17,7 @@ impl Leader {
         let Incoming { request: vote, link, .. } = incoming;
         let number = vote.poll;
         let Some(child) = self.state.read(|state| state.child_at(&link)) else {
-            // The vote may be a repeat of one that was counted.
-            return Ballot::InDoubt(format!("node {} has given this one up", self.node.name));
+            return Ballot::Failed(format!("node {} has given this one up", self.node.name));
         };
         self.poll.update(|poll| poll.count(child, vote));
         self.poll_results.wait_for(|results| results.of(number)).await
@@ -27,60 +26,44 @@ impl Leader {
     pub(super) async fn follow_polls(&self) -> Infallible {
         loop {
             let number = self.poll.wait_for(|poll| poll.begun()).await;
-            let mut has_all_votes = false;
             let result = tokio::select! {
                 biased;
-                result = self.find_result(number, &mut has_all_votes) => Ok(result),
-                why = self.wait_until_late() => Err(why),
+                result = self.find_result(number) => result,
+                why = self.wait_until_late() => Ballot::Failed(why),
             };
-            let result =
-                result.unwrap_or_else(if has_all_votes { Ballot::InDoubt } else { Ballot::Failed });
             if self.state.read(|state| state.is_in_slow_poll) {
                 self.state.update(|state| state.is_in_slow_poll = false);
             }
             self.poll.update(|poll| poll.close());
             self.poll_results.update(|results| results.record(number, result.clone()));
-            if let Ballot::Failed(why) | Ballot::InDoubt(why) = result {
+            if let Ballot::Failed(why) = &result {
                 // Ranks may now be out of step, so no call may follow either.
                 self.report(LeaderEvent::CannotContinue(why.clone()));
-                self.vote_at_parent(number, Ballot::Failed(why)).await;
+                self.vote_at_parent(number, result).await;
                 return std::future::pending().await;
             }
         }
     }
 
-    async fn find_result(&self, number: u64, has_all_votes: &mut bool) -> Ballot {
+    async fn find_result(&self, number: u64) -> Ballot {
         let children = self.state.read(|state| state.protocol.child_names().len());
         let tally = tokio::select! {
             biased;
             tally = self.poll.wait_for(|poll| poll.tally(children)) => tally,
             why = self.state.wait_for(|state| state.protocol.why_doomed()) => Ballot::Failed(why),
         };
-        // The parent may be out of reach, and the children need not wait for it.
-        if matches!(tally, Ballot::Failed(_)) {
-            return tally;
-        }
-        *has_all_votes = true;
-        self.vote_at_parent(number, tally).await
-    }
-
-    /// Gives the root's `result`, once any rank that misses it can learn it from the store.
-    async fn record_result(&self, poll: u64, result: Ballot) -> Ballot {
-        let end = PollEnd::to_record(&result).filter(|_| self.settings.size > 1);
-        let (Some(end), Ok(run)) = (end, self.own_run().await) else { return result };
-        match self.context.end_poll(run, poll, end).await == end {
-            true => result,
-            false => Ballot::InDoubt("a rank has lost touch with the job, in should_stop".into()),
+        match tally {
+            // The parent may be out of reach, and the children need not wait for it.
+            Ballot::Failed(_) => tally,
+            _ => self.vote_at_parent(number, tally).await,
         }
     }
 
     /// Gives the result. At the root, that is the `ballot`.
     async fn vote_at_parent(&self, poll: u64, ballot: Ballot) -> Ballot {
-        let Some(parent) = self.state.read(|state| state.parent.clone()) else {
-            return self.record_result(poll, ballot).await;
-        };
+        let Some(parent) = self.state.read(|state| state.parent.clone()) else { return ballot };
         parent.call(&Vote { poll, ballot }).await.unwrap_or_else(|NeighbourLost(why)| {
-            Ballot::InDoubt(format!("node {} lost the leader above it: {why}", self.node.name))
+            Ballot::Failed(format!("node {} lost the leader above it: {why}", self.node.name))
         })
     }
 
