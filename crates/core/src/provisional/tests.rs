@@ -63,6 +63,7 @@ impl Chain {
         let mut new = KeptCheckpoint {
             replaces: draft.replaces(base),
             save: draft.to_commit(),
+            pin: Pin::at_save(Checkpoint(base.number.0 + 1), self.keep_every),
             lineage: Some(Lineage { job, after: None }),
             ..checkpoint(base.number.0 + 1, &[])
         };
