@@ -1,5 +1,7 @@
 # Provisional closes, deletes and unfinished files
 
+[The mark](the-mark.md) has since replaced the sum of closes that this entry describes.
+
 ## The problem
 
 Three scripts gave a wrong restart with no error, on stored files and on ordinary paths.

@@ -531,6 +531,10 @@ impl File {
         if let Some(number) = after.filter(|_| is_due) {
             self.check_no_pin_after(name, number)?;
         }
+        // A deleted file yields its room only while it has no pin.
+        if is_due && after.is_none() && self.is_pinned_since(seen) {
+            return Err(changed_during_removal(name));
+        }
         Ok(is_due)
     }
 

@@ -163,7 +163,7 @@ fn refusal(Doubter { origin, job }: &Doubter, place: &Place) -> Error {
     let versions = kept_versions(origin, *job);
     let copy_first = match versions.iter().any(|(_, is_certain)| *is_certain) {
         true => String::new(),
-        false => format!("cp {file} {} && ", quoted(&origin.newest(*job))),
+        false => format!("cp -n {file} {} && ", quoted(&origin.newest(*job))),
     };
     for (index, (entry, is_certain)) in versions.iter().enumerate() {
         let version = quoted(entry);
@@ -172,7 +172,7 @@ fn refusal(Doubter { origin, job }: &Doubter, place: &Place) -> Error {
             true => String::new(),
             false => format!("{copy_first}cp {version} {file} && "),
         };
-        let settle = if version == whole { format!("rm {whole}") } else { accept.clone() };
+        let settle = if *is_certain { format!("rm {whole}") } else { accept.clone() };
         message += &match is_certain {
             true => format!(
                 " The last whole version is {version}. It is certain, since that job began with it."

@@ -18,6 +18,10 @@ fn has_pins(record: &File) -> bool {
     record.checkpoints.iter().any(|kept| kept.pin.is_some())
 }
 
+fn is_unpinned(record: &File, number: Checkpoint) -> bool {
+    record.checkpoints.iter().any(|kept| kept.number == number && kept.pin.is_none())
+}
+
 /// The checkpoint that a user goes back to, and the mark that this gives it.
 pub struct Choice {
     kept: KeptCheckpoint,
@@ -177,6 +181,11 @@ impl Context {
                 continue;
             }
             for number in record.spare_under(&newest, self.cluster.keep) {
+                // The listing of all files may be old by now.
+                if !self.backend.file(self, &file).await.is_ok_and(|now| is_unpinned(&now, number))
+                {
+                    continue;
+                }
                 has_freed |= self.backend.remove_one(self, &file, number).await.is_ok();
             }
             deleted.extend(newest.deleter().map(|_| (file, newest)));

@@ -83,6 +83,14 @@ impl File {
         )))
     }
 
+    /// Whether a checkpoint has been pinned by hand since this record was `seen`.
+    pub(super) fn is_pinned_since(&self, seen: &Self) -> bool {
+        let mut pinned = self.checkpoints.iter().filter(|kept| kept.pin == Some(Pin::ByHand));
+        pinned.any(|kept| {
+            seen.checkpoints.iter().any(|it| it.attempt == kept.attempt && it.pin.is_none())
+        })
+    }
+
     /// Tells its checkpoint `number`, which may be damaged, from any later one of that number.
     ///
     /// # Errors
@@ -195,6 +203,14 @@ mod tests {
 
     fn identity(file: &File, number: u64) -> Result<Identity, Status> {
         file.identity_of(&file_name(), Checkpoint(number)).map_err(|error| error.status)
+    }
+
+    #[test]
+    fn a_removal_of_the_whole_file_stops_at_a_pin_that_it_has_not_seen() {
+        let (seen, mut file) = (ten_saves(), ten_saves());
+        file.set_pin(&file_name(), identity(&seen, 80).unwrap(), Some(Pin::ByHand)).unwrap();
+        assert_eq!(file.remove(&file_name(), None, &seen).unwrap_err().status, Status::Conflict);
+        file.remove(&file_name(), None, &file.clone()).unwrap();
     }
 
     #[test]
