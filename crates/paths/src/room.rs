@@ -11,6 +11,8 @@ use crate::replaced;
 /// # Errors
 /// `StorageFull` if the file cannot fit twice.
 pub fn make(place: &Place, job: u64, needed: u64) -> io::Result<()> {
+    // A save makes several names, also after its open, and the kept versions may have used up a quota of files.
+    while place.lacks_inodes() && replaced::free_needed_room(place, 1) > 0 {}
     let own = Record::read(place, job)?.ids();
     let mut others = place.list_notes()?;
     others.retain(|listed| !own.contains(&listed.number) && listed.number != job);

@@ -20,8 +20,9 @@ def mistake(program, name, ranks):
         if job.process.returncode != 0 or job.out().strip() != RIGHT:
             return f"it read {job.out().strip()!r}, and ended with {job.process.returncode}: {job.err()[:200]}"
     kept = [path.name for path in found_in(folder.dir, "f.nc.sheaf/[0-9]*")]
-    left = [path.name for path in where.rglob("*") if path.is_file()]
-    is_right = (len(kept), left) == ((2, []) if name == "sheaf:f.nc" else (0, ["f.nc"]))
+    # What PnetCDF's last close has replaced outlasts the job.
+    left = [re.sub(r"\.\w{16}\.", ".", path.name) for path in sorted(where.rglob("*")) if path.is_file()]
+    is_right = (len(kept), left) == ((2, []) if name == "sheaf:f.nc" else (0, ["f.nc", "f.nc.replaced"]))
     return None if is_right else f"the checkpoints are {kept}, and the local files {left}"
 
 
