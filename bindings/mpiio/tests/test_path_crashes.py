@@ -119,12 +119,14 @@ class ProvisionalCloses(Trials):
             kept = list(trial.dir.glob("sheaf-incomplete/file.*.whole"))
             self.assertTrue(all(version.read_bytes() == OLD for version in kept), trial.dir)
             outcomes = self.job("mpich", 1, "./client", trial.file, "b", 0, 2).split()
-            self.assertEqual(outcomes, ["in-use" if kept else "success"], trial.dir)
-            return found.upper() if kept else found
+            # The old version is not in doubt, even if it has been kept already.
+            is_in_doubt = kept and found == "n"
+            self.assertEqual(outcomes, ["in-use" if is_in_doubt else "success"], trial.dir)
+            return found.upper() if is_in_doubt else found
 
         self.compile("mpicc.mpich", "path_writer.c")
         # A capital is a version that the next job is refused. The last steps are those of the job's good end.
-        self.assertRegex("".join(self.at_each_step("mpich", 0, "kill", UPDATE, check)), "^o+O+N+n+$")
+        self.assertRegex("".join(self.at_each_step("mpich", 0, "kill", UPDATE, check)), "^o+N+n+$")
 
 
 class Updates(Trials):

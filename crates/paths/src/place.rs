@@ -391,6 +391,12 @@ impl Place {
         Ok(free_bytes(&self.dir.space()?))
     }
 
+    /// Whether the file system, or a quota that it shows, has too few files left for an open.
+    pub(crate) fn lacks_inodes(&self) -> bool {
+        const OF_AN_OPEN: u64 = 8;
+        self.dir.space().is_ok_and(|space| space.f_files > 0 && space.f_favail < OF_AN_OPEN)
+    }
+
     /// How many names jobs have given to `inode`, other than the file's.
     fn count_own_names(&self, inode: u64) -> io::Result<u64> {
         let mut draft_prefix = self.name().to_owned();

@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use super::{Earlier, Edits, Save, Verdict};
 use crate::codec::at_most;
 use crate::draft::{DraftBase, MAX_MEMBERS};
-use crate::expiry::Pin;
 use crate::records::KeptCheckpoint;
 use crate::{AttemptId, ByteRange, Checkpoint, FileName, RunId, SheafError, Status};
 
@@ -125,10 +124,9 @@ impl KeptCheckpoint {
     }
 
     /// Completes a checkpoint that is about to be committed to a file which is to `keep` so many, by a job with
-    /// this `SHEAF_KEEP_EVERY`.
+    /// this `SHEAF_KEEP_EVERY`. One that is in doubt loses its pin for now.
     pub fn prepare_commit(&mut self, keep: u32, keep_every: Option<NonZero<u64>>) {
         let (number, first_replaced) = (self.number, self.first_number());
-        self.pin = self.pin.or(Pin::at_save(number, keep_every));
         let Some(save) = &mut self.save else { return };
         let is_in_doubt = save.is_in_doubt;
         if is_in_doubt {
