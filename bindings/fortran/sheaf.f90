@@ -111,8 +111,8 @@ module sheaf
   type :: loan
     ! In Fortran's order. The length of a text is its first axis.
     type(sheaf_array) :: array
-    ! The bytes of a cell in memory.
-    integer(c_size_t) :: width = 0
+    ! The bytes of a cell in memory, and of all.
+    integer(c_size_t) :: width = 0, bytes = 0
     ! With a map, how many cells it has in memory. `array` does not show that.
     integer(c_size_t) :: mapped_cells = 0
     logical :: has_dimensions = .false.
@@ -413,6 +413,17 @@ module sheaf
       type(c_ptr), value :: text
     end function
 
+    integer(c_int) function getpagesize() bind(c)
+      import
+    end function
+
+    integer(c_int) function msync(page, bytes, flags) bind(c)
+      import
+      integer(c_intptr_t), value :: page
+      integer(c_size_t), value :: bytes
+      integer(c_int), value :: flags
+    end function
+
     subroutine copy_descriptor(words, data, bytes) bind(c, name="memcpy")
       import
       integer(c_int64_t), intent(out) :: words(*)
@@ -471,6 +482,13 @@ module sheaf
       type(cells) :: to
       type(sheaf_array) :: block
       type(c_ptr), value :: copy
+    end function
+
+    integer(c_int) function c_stored_axis(job, array, axis) bind(c, name="sheaf_fortran_stored_axis")
+      import
+      type(c_ptr), value :: job
+      character(kind=c_char), intent(in) :: array(*)
+      integer(c_int), value :: axis
     end function
 
     type(c_ptr) function c_keep_name(name) bind(c, name="sheaf_fortran_keep_name")
@@ -772,10 +790,20 @@ contains
     type(c_ptr), intent(out) :: bytes
     integer, intent(out) :: status
     logical :: has_no_gaps
+    character(len=120) :: why
     integer :: failure
     status = SHEAF_OK
     call locate(buffer, found, has_no_gaps)
     bytes = transfer(found%first, bytes)
+    ! A scalar may stand for the array that begins with it, and an assumed size is unknown.
+    if (rank(buffer) > 0) then
+      if (size(buffer, rank(buffer), c_size_t) /= -1 .and. sum(pieces%length) > packed_bytes(found)) then
+        write (why, "(a, i0, a, i0)") "its pieces have ", sum(pieces%length), " bytes, but its buffer has ", &
+          packed_bytes(found)
+        status = c_refuse(job%handle, c_text(why))
+        return
+      end if
+    end if
     if (has_no_gaps) return
     if (c_reach(found) == 0) then
       status = c_refuse(job%handle, c_text("its buffer is on a GPU; copy it to the host first"))
@@ -960,6 +988,7 @@ contains
   ! Attributes and the names of axes.
 
   ! The name of an array's axis, counted from 1, in the checkpoint that the last sheaf_load read.
+  ! The length of a text is no axis here.
   recursive subroutine sheaf_get_dimension(job, array, axis, name, status)
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: array
@@ -969,7 +998,8 @@ contains
     character(kind=c_char, len=256) :: found
     integer(c_size_t) :: count
     count = len(found)
-    status = c_get_dimension(job%handle, c_text(array), int(axis - 1, c_int), found, count)
+    status = c_get_dimension(job%handle, c_text(array), &
+      c_stored_axis(job%handle, c_text(array), int(axis - 1, c_int)), found, count)
     call put(name, "")
     if (status == SHEAF_OK) call put(name, found(:count - 1))
   end subroutine
@@ -1134,7 +1164,10 @@ contains
     procedure(adding), optional :: add_fields
     type(loan), intent(in), optional :: lent(:)
     type(variable), pointer :: listed
-    integer :: at, ignored
+    integer :: at, entered, freed
+    ! This comes before anything is allocated, which might take the freed memory.
+    freed = 0
+    if (present(lent)) freed = first_freed(lent)
     calls_so_far = calls_so_far + 1
     this%number = calls_so_far
     this%job = job%handle
@@ -1149,7 +1182,9 @@ contains
     if (present(lent)) then
       call make_room(this%layout, size(lent))
       do at = 1, size(lent)
-        call enter(this%layout, lent(at), LENT_TO_CALL, layout%c_order, ignored)
+        call enter(this%layout, lent(at), LENT_TO_CALL, layout%c_order, entered)
+        if (at == freed) call refuse(this%layout%variables(entered), "has been freed, as a function's " // &
+          "result is; assign it to a variable first")
       end do
     end if
 
@@ -1164,6 +1199,47 @@ contains
     call refuse_sharing(this%layout, is_load=run == MEASURING)
     if (run == MEASURING .and. has_copies(this)) call c_deliver_by(job%handle, c_funloc(deliver), c_loc(this))
   end subroutine
+
+  ! The first of the loans whose memory proves to have been freed, or 0. gfortran lets a function's
+  ! result be lent, and frees it at once. A large one is then unmapped, and a small one is handed out next.
+  recursive integer function first_freed(lent) result(at)
+    type(loan), intent(in) :: lent(:)
+    integer(c_intptr_t), target :: first
+    do at = 1, size(lent)
+      first = address(lent(at)%array%data)
+      if (first == 0 .or. lent(at)%bytes == 0 .or. lent(at)%refusal /= "") cycle
+      if (.not. is_mapped_memory(first)) then
+        ! A sandbox may refuse the question, and a GPU's memory is refused for what it is.
+        if (is_mapped_memory(address(c_loc(first))) .and. c_reach(cells(first=first, width=1)) /= 0) return
+      end if
+      ! glibc hands out up to seven small blocks that it has kept aside, before the one that was freed last.
+      if (is_handed_out(first, lent(at)%bytes, tries=merge(8, 1, lent(at)%bytes <= 1024))) return
+    end do
+    at = 0
+  end function
+
+  ! Whether one of so many new allocations overlaps these `bytes`.
+  recursive logical function is_handed_out(first, bytes, tries) result(overlaps)
+    integer(c_intptr_t), intent(in) :: first
+    integer(c_size_t), intent(in) :: bytes
+    integer, intent(in) :: tries
+    ! glibc maps anything larger, and to free that would change how it treats the model's arrays.
+    integer(c_size_t), parameter :: LARGEST = 131000
+    integer(c_int8_t), allocatable, target :: probe(:)
+    integer :: failure
+    overlaps = .false.
+    allocate(probe(min(bytes, LARGEST)), stat=failure)
+    if (failure /= 0) return
+    overlaps = address(c_loc(probe)) < first + bytes .and. first < address(c_loc(probe)) + min(bytes, LARGEST)
+    if (.not. overlaps .and. tries > 1) overlaps = is_handed_out(first, bytes, tries - 1)
+  end function
+
+  logical function is_mapped_memory(place)
+    integer(c_intptr_t), intent(in) :: place
+    ! With this flag, msync does nothing else.
+    integer(c_int), parameter :: MS_ASYNC = 1
+    is_mapped_memory = msync(place - modulo(place, int(getpagesize(), c_intptr_t)), 1_c_size_t, MS_ASYNC) == 0
+  end function
 
   logical function has_copies(this)
     type(array_call), intent(in) :: this
@@ -1444,7 +1520,7 @@ contains
     bucket = bucket_of(new, size(layout%buckets))
     at = layout%buckets(bucket)
     do while (at /= 0)
-      if (replaces(given, layout%variables(at))) exit
+      if (replaces(given, origin, layout%variables(at))) exit
       at = layout%variables(at)%next
     end do
     if (at == 0) then
@@ -1458,12 +1534,15 @@ contains
     layout%variables(at) = new
   end subroutine
 
-  logical function replaces(given, old)
+  logical function replaces(given, origin, old)
     type(loan), intent(in) :: given
+    integer, intent(in) :: origin
     type(variable), intent(in) :: old
     replaces = is_same_block(old, given)
-    if (.not. replaces .or. old%has_served .or. .not. c_associated(old%array%data)) return
-    ! Two variables that are added for one call may load the same cells.
+    if (.not. replaces .or. .not. c_associated(old%array%data)) return
+    ! What a call lends or adds stands beside a sound static variable, which only another such replaces.
+    if (old%has_served .and. (origin == ADDED_ONCE .or. old%origin /= ADDED_ONCE .or. allocated(old%refusal))) return
+    ! Two variables that serve one call may load the same cells.
     replaces = c_associated(given%array%data, old%array%data)
   end function
 
@@ -1622,6 +1701,7 @@ contains
     call locate(data, found, has_no_gaps)
     lent%refusal = ""
     lent%width = found%width
+    lent%bytes = packed_bytes(found)
     lent%array%axes = int(found%axes, c_int)
     lent%array%count = found%extents(:MAX_AXES)
     ! An assumed size, as of t(nx, *), is the extent -1. gfortran makes it the upper bound -1 instead, so

@@ -262,6 +262,14 @@ class Saving(Ranks):
         other = init_device_mesh("cpu", (2, SIZE // 2), mesh_dim_names=("stage", "dp"))
         self.save_is_refused("replicas", {stage: spread(noise((5, 2)), other["dp"], Shard(0))})
 
+    def test_keys_that_only_some_ranks_had_load_only_if_all_are_asked_for(self):
+        saved = {"log": {"epoch": 3} | ({"best": 0.5} if RANK == 0 else {})}
+        for log in {}, {"epoch": 0}, {"epoch": 0, "best": 9}, PerRank({"epoch": 0}):
+            self.load_is_refused("different keys", saved, {"log": log})
+        log = PerRank({"epoch": 0, "best": 9})
+        load_into(job, "other", {"log": log})
+        self.assertEqual(log.value, {"epoch": 3, "best": 0.5})
+
     def test_ranks_that_differ_where_they_should_not_are_refused(self):
         self.save_is_refused("different values for generator", {"generator": torch.Generator().manual_seed(RANK)})
         self.save_is_refused("disagree.*log/loss", {"log": {"loss": RANK / 2}})
@@ -343,6 +351,21 @@ class Saving(Ranks):
         self.assertEqual(resume(job, "nadam", {"optimizer": fresh}), 1)
         self.same(frozen(fresh.state_dict()), frozen(stepped.state_dict()))
         self.assertEqual(resume(job, "never saved", {"optimizer": fresh}), 0)
+
+    def test_a_tensor_can_grow_after_a_save_and_a_load(self):
+        state = {"t": torch.ones(2)}
+        save(job, "grows", 1, state)
+        resume(job, "grows", state)
+        self.assertEqual(state["t"].resize_(1000)[:2].tolist(), [1, 1])
+
+    def test_a_negated_view_does_not_lose_its_sign(self):
+        negated = torch.tensor([1 + 2j]).conj().imag
+        self.refused("negated view", lambda job: job.save("negated", 1, {"t": negated}))
+        save(job, "negated", 1, {"t": negated})
+        self.assertEqual(job.load("negated")["t"].tolist(), [-2])
+
+    def test_a_read_only_array_must_have_the_saved_values(self):
+        self.load_is_refused("read-only", {"t": np.ones(3)}, {"t": np.broadcast_to(np.zeros(3), 3)})
 
     def test_state_dictionaries_of_pytorchs_own_helper_are_saved(self):
         state = training("fsdp", 0)

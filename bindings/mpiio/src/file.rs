@@ -32,6 +32,8 @@ pub struct Mode {
     pub is_whole_job: bool,
     /// Whether `SHEAF_UPDATES` matches it.
     pub is_update: bool,
+    /// Whether PnetCDF opens it.
+    pub is_pnetcdf: bool,
     /// A random name that the processes of this job have agreed on through MPI, or zero.
     pub job: u64,
 }
@@ -71,6 +73,7 @@ impl File {
         let is_hdf5 = mode.is_hdf5 && writes;
         let by_path = crate::routes::is_stored_by_name(&name);
         let may_restart = mode.reads && !(is_hdf5 || truncate || exclusive);
+        let is_by_library = is_hdf5 || mode.is_pnetcdf;
         let flags =
             OpenFlags { create, exclusive, truncate, by_path, is_hdf5, may_restart, cleared: None };
         let options = OpenOptions {
@@ -80,6 +83,7 @@ impl File {
             job,
             is_whole_job,
             is_update,
+            is_by_library,
             connect_holders,
         };
         let opened = OpenFile::open(comm, name.clone(), options, common);

@@ -18,9 +18,14 @@ class PathRig(Rig):
     has_paths = True
 
     def leftovers(self):
-        """All that the layer has left, its directories included."""
+        """All that the layer has left, its directories included, but for a marked file's mark and what its settled doubt has kept."""
         tops = list(self.dir.rglob("sheaf-incomplete"))
-        return sorted(str(path) for top in tops for path in [top, *top.rglob("*")])
+        left = {path for top in tops for path in [top, *top.rglob("*")]}
+        for mark in self.dir.rglob("sheaf-incomplete/.*/*.marked"):
+            notes, top = mark.parent, mark.parent.parent
+            left -= {top, notes, mark, mark.with_suffix(".whole"), mark.with_suffix(".likely")}
+            left -= {top / f"{notes.name[1:]}.{mark.stem}.{kind}" for kind in ("older", "likely")}
+        return sorted(map(str, left))
 
     def drafts(self, name="state"):
         return sorted(self.dir.glob(f"sheaf-incomplete/{name}.{'?' * 16}"))
