@@ -26,3 +26,5 @@ It last showed on 84962200, at a load of about 150. That build was not run again
 With a fifth more room, those disks took all 40 saves.
 
 **Tests.** `servers/healthy_saves_do_not_fit_in_the_guides_room` must hold, and `servers/slower_disks_leave_no_room_on_tight_servers` is expected to fail.
+
+**Since then** writers [place stripes by room](../placing-by-room.md), which makes both rarer and ends neither.

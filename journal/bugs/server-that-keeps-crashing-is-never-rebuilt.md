@@ -6,8 +6,9 @@
 
 **Cause.** Each sight of the server ended its 30 s of grace.
 
-**Fix.** Outages add up, and four seconds of service make up for one (`crates/coordinator/src/maintenance/outages.rs`).
+**Fix.** Only half. Outages add up, and four seconds of service make up for one (`crates/coordinator/src/maintenance/outages.rs`).
+So the repair begins. But it mostly finds the server back, and mends nothing. It must move such a server's parts even while that answers.
 
-**Test.** `servers/server_that_keeps_crashing_is_never_rebuilt`, and the test in that file.
+**Test.** `servers/server_that_keeps_crashing_is_never_rebuilt`, which is still expected to fail, and the test in that file.
 
 **Cost.** A server that is away twice for 20 s within a minute is rebuilt.

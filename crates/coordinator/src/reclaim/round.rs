@@ -16,6 +16,8 @@ pub struct ReclaimState {
     pub snapshot: Snapshot,
     /// Whether some server has failed to delete in the last round.
     pub(super) has_failed_deletion: bool,
+    /// Whether that round has found anything to delete.
+    pub(super) has_found_garbage: bool,
 }
 
 impl ReclaimState {
@@ -26,7 +28,8 @@ impl ReclaimState {
         scope: Scope,
     ) -> Result<(), SheafError> {
         let context = servers.context;
-        let Self { reclaimer, snapshot, has_failed_deletion } = self;
+        let Self { reclaimer, snapshot, has_failed_deletion, has_found_garbage } = self;
+        *has_found_garbage = false;
         *has_failed_deletion = false;
         reclaimer.start(scope);
         while let Some(action) = reclaimer.action() {
@@ -53,6 +56,7 @@ impl ReclaimState {
                     Event::CatalogDurable(position)
                 }
                 Action::Delete(deletion) => {
+                    *has_found_garbage |= !deletion.objects.is_empty();
                     let failed = servers.delete(deletion).await?;
                     *has_failed_deletion |= !failed.is_empty();
                     Event::Deleted { failed }

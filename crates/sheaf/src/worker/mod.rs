@@ -147,7 +147,14 @@ impl Worker {
         self.strands.lock().retain(|_, other| other.strong_count() > 0);
         self.strands.lock().insert(id, Arc::downgrade(&strand));
         let done = match work {
-            StrandWork::Save { parity, shared_domains, may_narrow, restarting, compression } => {
+            StrandWork::Save {
+                parity,
+                shared_domains,
+                may_narrow,
+                expected_bytes,
+                restarting,
+                compression,
+            } => {
                 let format = Format::Segments;
                 let stored = strand.stored.clone();
                 let options = WriteOptions {
@@ -157,6 +164,7 @@ impl Worker {
                     parity,
                     shared_domains,
                     may_narrow,
+                    expected_bytes,
                     restarting,
                     may_abandon: true,
                     progress: Progress::to(move |bytes| _ = stored.fetch_add(bytes, Relaxed)),
