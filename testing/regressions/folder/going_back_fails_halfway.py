@@ -1,0 +1,18 @@
+#!/usr/bin/python3
+"""Row 245: `go_back` takes effect if and only if it succeeds. A file has 1, 2 and 3, and a job goes back to 1. Once 3 has gone, the rename
+of 2 is denied. The call fails, and says how far it has got, but 3 does not come back. With CONTROL=1 nothing is denied.
+"""
+import errno
+import os
+from pathlib import Path
+
+from trap import ALWAYS, NAMES, OK, Folder, Job, Trap, client, kept, require, verdict
+
+CALLER = client(Path(__file__).with_name("caller.c"))
+folder = Folder(SHEAF_KEEP="3")
+trap = {} if os.environ.get("CONTROL") else Trap(folder).on("rename f.sheaf/2 -> *", "fail", errno.EPERM, span=ALWAYS).env
+with Job(folder, 2, wrap=lambda rank: [CALLER], **trap) as job:
+    require(all(job.call("write", "f", number).status == OK for number in (1, 2, 3)), "a save failed")
+    status = job.call("go_back", "f", 1).status
+left = kept(folder, "f")
+verdict(left == ([1] if status == OK else [1, 2, 3]), f"going back gives {NAMES[status]}, and leaves {left}")
