@@ -387,6 +387,7 @@ void enter_job(void) {
     PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
     PMPI_Comm_size(MPI_COMM_WORLD, &ranks);
     if (rank == 0) warn_of_ignored_settings();
+    watch_for_outsiders(rank, ranks);
     is_board_usable = !is_started_by_srun(ranks, &name_of_step);
     if (is_whole_job(MPI_COMM_SELF)) return meet_whole_job(MPI_COMM_WORLD);
     /* The setting names the job without a name service, so that files which only some ranks open

@@ -16,6 +16,7 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 /* As in crates/fs/src/signpost.rs. */
@@ -144,6 +145,10 @@ static bool may_exist(const char *path) {
     return errno != ENOENT && errno != ENOTDIR && errno != ENAMETOOLONG && errno != EACCES;
 }
 
+static bool may_have_attribute(int descriptor, const char *name) {
+    return fgetxattr(descriptor, name, NULL, 0) >= 0 || (errno != ENODATA && errno != ENOTSUP && errno != EACCES);
+}
+
 static bool has_heading(int descriptor) {
     char start[sizeof SIGNPOST_HEADING - 1];
     ssize_t length = NEXT(pread)(descriptor, start, sizeof start, 0);
@@ -158,6 +163,8 @@ static __attribute__((noinline)) bool may_be_sheafs(int descriptor, const char *
     if (!S_ISREG(status.st_mode)) return false;
     if (may_be_signpost(status.st_mode, status.st_size) && has_heading(descriptor)) return true;
     if (!getenv("SHEAF_STORE") && !getenv("SHEAF_PATHS")) return false;
+    /* A flat file's mark goes with it to any other name. */
+    if (is_read_only(status.st_mode) && getenv("SHEAF_STORE") && may_have_attribute(descriptor, "user.sheaf")) return true;
 
     char link[32], path[4096 + sizeof notes];
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
@@ -209,14 +216,16 @@ static __attribute__((noinline)) int replacement_for(int descriptor, const char 
 
 /* As replacement_for, for an open of `path` in `dir` that may be of any file. */
 static int guard(int descriptor, int dir, const char *path, int flags, const void *caller) {
-    if (flags & (O_TRUNC | O_PATH | O_DIRECTORY | O_EXCL) || native.kind == TRUSTED) return descriptor;
+    bool is_judged = !(flags & (O_TRUNC | O_PATH | O_DIRECTORY | O_EXCL)) && native.kind != TRUSTED;
     bool is_missing = descriptor < 0 && errno == ENOENT && !(flags & O_CREAT) && native.kind == NO_OPEN;
-    if ((descriptor < 0 && !is_missing) || !is_watched(path, caller)) return descriptor;
-    if (is_missing && !getenv("SHEAF_FILES") && !getenv("SHEAF_PATHS")) return descriptor;
-    int error = errno;
+    is_judged &= descriptor >= 0 || (is_missing && (getenv("SHEAF_FILES") || getenv("SHEAF_PATHS")));
+    bool is_outsiders = descriptor >= 0 && native.kind == NO_OPEN && may_be_outsiders(flags);
+    if (!(is_judged || is_outsiders) || !is_watched(path, caller)) return descriptor;
+    int error = errno, other = descriptor;
     is_asking = true;
     path = whole_path(dir, path);
-    int other = is_missing || may_be_sheafs(descriptor, path) ? replacement_for(descriptor, path, flags) : descriptor;
+    if (is_judged && (is_missing || may_be_sheafs(descriptor, path))) other = replacement_for(descriptor, path, flags);
+    if (is_outsiders && other == descriptor && rank_process) note_outsider(descriptor, path);
     is_asking = false;
     if (other >= 0 || other == descriptor) errno = error;
     return other;
@@ -249,7 +258,8 @@ int open_before_creating(int dir, const char *path, int flags, const void *calle
 
 static int flags_of(const char *mode) {
     int access = strchr(mode, '+') ? O_RDWR : mode[0] == 'r' ? O_RDONLY : O_WRONLY;
-    return access | (mode[0] == 'r' ? 0 : O_CREAT) | (mode[0] == 'w' ? O_TRUNC : 0) | (strchr(mode, 'x') ? O_EXCL : 0);
+    int creation = mode[0] == 'r' ? 0 : O_CREAT | (mode[0] == 'w' ? O_TRUNC : O_APPEND);
+    return access | creation | (strchr(mode, 'x') ? O_EXCL : 0);
 }
 
 /* A stream on the `other` file, whose descriptor need not suit the `mode`. */

@@ -53,7 +53,7 @@ static int open_draft(struct native_open *it, const char *draft, int mode) {
 #ifdef OPEN_MPI
     being_opened = draft;
     has_opened_nothing = false;
-    int code = NATIVE_FILE(open, (it->comm, draft, mode, it->info, &it->handle));
+    int code = open_natively(it->comm, draft, mode, it->info, &it->handle, false);
     being_opened = NULL;
     int is_missing = has_opened_nothing;
     PMPI_Allreduce(MPI_IN_PLACE, &is_missing, 1, MPI_INT, MPI_LOR, it->comm);
@@ -64,7 +64,7 @@ static int open_draft(struct native_open *it, const char *draft, int mode) {
     it->is_missing = true;
     return MPI_ERR_IO;
 #else
-    return NATIVE_FILE(open, (it->comm, draft, mode, it->info, &it->handle));
+    return open_natively(it->comm, draft, mode, it->info, &it->handle, false);
 #endif
 }
 

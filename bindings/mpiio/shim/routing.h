@@ -129,6 +129,9 @@ struct plain_open {
 void core_look_for_missing(const char *path, uint64_t job, bool is_creating, struct answer *answer);
 void core_look_at_found(const char *path, uint64_t job, bool may_be_signpost, struct answer *answer);
 void core_judge_open(const char *path, struct plain_open open, struct answer *answer);
+/* Whether the descriptor has been noted for the job's other ranks. If so, its close must be reported. */
+bool path_note_plain_writer(const char *path, int descriptor, bool is_first_rank, uint64_t job(void));
+void path_note_plain_close(void);
 void core_note_removal(const char *path);
 void core_note_early_look(const char *path);
 int core_check_early_looks(void);

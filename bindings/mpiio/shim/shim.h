@@ -580,6 +580,11 @@ FILE *open_stream_before_creating(const char *path, const char *mode, const void
 /* MPI's own open. If what any rank has opened `is_judged` and refused, all close it. The error has yet to be raised then. */
 enum { REFUSED_BY_JUDGE = -1 };
 int open_natively(MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI_File *handle, bool is_judged);
+/* Follows MPI_Init. */
+void watch_for_outsiders(int rank, int ranks);
+/* Whether an open with these flags gives a descriptor that other ranks' saves may have to know of, and the note of that. */
+bool may_be_outsiders(int flags);
+void note_outsider(int descriptor, const char *path);
 /* Aborts the job if the program has opened such a file before MPI_Init. */
 void check_early_reads(void);
 /* Whether this thread may open a file through MPI. */

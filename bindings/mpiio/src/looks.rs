@@ -349,6 +349,34 @@ unsafe extern "C" fn core_judge_open(path: *const c_char, open: PlainOpen, answe
     }
 }
 
+/// Says whether the `descriptor`, which can write the file at `path`, has been noted for the job's other ranks.
+#[c_function(on_panic = false)]
+unsafe extern "C" fn path_note_plain_writer(
+    path: *const c_char,
+    descriptor: c_int,
+    is_first_rank: bool,
+    job: extern "C" fn() -> u64,
+) -> bool {
+    // SAFETY: the shim passes a terminated string, and a descriptor that stays open. This never closes it.
+    let (path, file) = unsafe { (as_path(path), ManuallyDrop::new(File::from_raw_fd(descriptor))) };
+    let is_seen_by_kernel = sheaf_file::has_writers(&file).unwrap_or(false);
+    if is_seen_by_kernel || !is_protected(path) {
+        return false;
+    }
+    let real = path.canonicalize().unwrap_or_else(|_| path.into());
+    let Some(place) = Place::of(real.as_os_str().as_bytes()) else { return false };
+    sheaf_paths::note_plain_writer(&place, is_first_rank, || job()).unwrap_or_else(|why| {
+        let (path, why) = (path.display(), why.message.unwrap_or_default());
+        say_once(format!("other ranks' saves of {path} may miss this rank's descriptor: {why}"));
+        false
+    })
+}
+
+#[c_function]
+extern "C" fn path_note_plain_close() {
+    sheaf_paths::note_plain_close();
+}
+
 #[c_function]
 unsafe extern "C" fn note_early_read(path: *const c_char) {
     // SAFETY: as above.

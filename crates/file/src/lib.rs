@@ -51,7 +51,7 @@ mod team;
 mod watching;
 
 pub use sheaf_core::open_file::HandleId;
-pub use sheaf_fs::{Signpost, SignpostText, if_present};
+pub use sheaf_fs::{Signpost, SignpostText, has_writers, if_present};
 
 pub use self::access::{Access, AccessRuns, Strides};
 pub use self::coherence::{answer_claims, answer_recall, lock_for_access, lock_for_resize, size};

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use sheaf::Status;
 use sheaf::drafts::{FileName, MAX_FILE_SIZE, OpenFlags, Session};
 use sheaf_core::draft::DraftStart;
-use sheaf_core::folder::{CHECKPOINTS_SUFFIX, file_path};
+use sheaf_core::folder::{CHECKPOINTS_SUFFIX, Mark, file_path};
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_fs::{Signpost, SignpostText, if_present, within_from};
 
@@ -105,6 +105,7 @@ pub fn look_at_found(name: Option<&FileName>, text: Option<&SignpostText>, job: 
 /// # Errors
 /// If `MPI_File_open` would refuse the `job` that file, for an open that perhaps `may_restart`.
 pub fn judge_flat_path(real: &Path, job: u64, may_restart: bool) -> Result<Sight> {
+    check_under_any_name(real, job)?;
     let mut beside = real.as_os_str().to_owned();
     beside.push(CHECKPOINTS_SUFFIX);
     if matches!(if_present(Path::new(&beside).metadata()), Ok(None)) {
@@ -157,6 +158,19 @@ pub fn judge_flat_path(real: &Path, job: u64, may_restart: bool) -> Result<Sight
         }
     }
     Ok(Sight::AsFound)
+}
+
+/// Fails if `path` is a flat file that the `job` would be refused under the name with which it was saved.
+fn check_under_any_name(path: &Path, job: u64) -> Result<()> {
+    let mark = Mark(insist(path, || sheaf_fs::mark_of(path))?);
+    let Some(name) = mark.file() else { return Ok(()) };
+    let Some(session) = named_session()?.filter(|it| it.folder().is_some()) else { return Ok(()) };
+    let stamp = insist(path, || sheaf_fs::stamp_of(path))?;
+    let record = session.wait(session.store().file(&name))?;
+    if record.checkpoints.last().is_some_and(|newest| mark.is_image_of(stamp, newest.attempt)) {
+        judge_newest(&name, job, false)?;
+    }
+    Ok(())
 }
 
 /// The path of the newest image of the flat file `name`, if the `job` may read that.

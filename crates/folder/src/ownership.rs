@@ -290,7 +290,10 @@ impl Save {
         line.push((description.checkpoint.number, Some(ticket.attempt)));
         // Not whatever has the name now, which may be a file of the user's.
         let replaces = *self.change.vetted.lock();
-        let mark = Mark::new(stamp, home, replaces, &line);
+        let mut mark = Mark::new(stamp, home, replaces, &line);
+        if description.checkpoint.is_provisional() {
+            mark = mark.naming(&checkpoints.file);
+        }
         folder
             .files
             .set_mark(&image, mark.0.clone())

@@ -28,7 +28,7 @@ pub use file_system::{
 };
 pub use names::client_cache::{find_lost_names, is_coherent, is_on_local_disk};
 pub use names::dir_sync::sync_dir;
-pub use names::marks::stamp_of;
+pub use names::marks::{mark_of, stamp_of};
 pub use names::{FileKind, Names};
 pub use rights::heir::Heir;
 pub use rights::privacy::pass_on_rights;

@@ -275,7 +275,8 @@ impl Entry {
 
     /// Whether the kernel knows of a descriptor that can write the file. A fault does not count as no.
     pub fn has_writers(&self) -> io::Result<bool> {
-        let ask = || self.open_as(OFlags::RDONLY | OFlags::NONBLOCK).and_then(has_writers);
+        let ask =
+            || self.open_as(OFlags::RDONLY | OFlags::NONBLOCK).and_then(|file| has_writers(&file));
         Ok(look(ask)? == Some(true))
     }
 

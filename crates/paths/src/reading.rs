@@ -124,6 +124,11 @@ pub fn forget_descriptor(place: &Place, is_closed: impl FnOnce() -> bool) {
     }
 }
 
+/// The files that have a note of [`note_descriptor`].
+pub fn places_of_descriptors() -> Vec<Place> {
+    descriptor_notes().values().map(|note| note.place.clone()).collect()
+}
+
 /// Says that the job opens no more files.
 pub fn forget_all_descriptors() {
     descriptor_notes().clear();

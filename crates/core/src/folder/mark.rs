@@ -7,7 +7,7 @@
 //! back. So it is never enough that Sheaf once wrote a file.
 
 use crate::digest::Digest;
-use crate::{AttemptId, Checkpoint};
+use crate::{AttemptId, Checkpoint, FileName};
 
 /// What a file system says of a file or a directory, without reading it. Times are in nanoseconds.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -89,6 +89,8 @@ enum Fact {
     Compared(Stamp),
     /// No image has this. In [`GoneBack`] it goes with the latest time that the flat file has had.
     Dated,
+    /// The name of its file follows, up to a zero byte.
+    Named,
 }
 
 impl Fact {
@@ -104,6 +106,7 @@ impl Fact {
             Self::Reaches(number) => format!("reaches {number}"),
             Self::Pending => "pending".into(),
             Self::Dated => "dated".into(),
+            Self::Named => "named".into(),
             Self::Removed => "removed".into(),
             Self::Outlives => "outlives".into(),
             Self::Compared(it) => format!("compared {}", it.version()),
@@ -133,6 +136,25 @@ impl Mark {
             facts.extend(attempt.map(if age == 0 { Fact::SavedBy } else { Fact::Follows }));
         }
         Self(facts.into_iter().flat_map(Fact::digest).collect())
+    }
+
+    /// This mark with the name of the image's `file`, if there is room. It leads from a renamed image to its checkpoint.
+    #[must_use]
+    pub fn naming(mut self, file: &FileName) -> Self {
+        const LONGEST_NAME: usize = 400;
+        if file.as_str().len() <= LONGEST_NAME {
+            self.0.extend(Fact::Named.digest());
+            self.0.extend(file.as_str().bytes());
+            self.0.resize((self.0.len() + 1).next_multiple_of(8), 0);
+        }
+        self
+    }
+
+    /// The file that it is [naming](Self::naming).
+    pub fn file(&self) -> Option<FileName> {
+        let label = self.0.as_chunks().0.iter().position(|fact| *fact == Fact::Named.digest())?;
+        let name = self.0[8 * (label + 1)..].split(|byte| *byte == 0).next()?;
+        FileName::new(str::from_utf8(name).ok()?).ok()
     }
 
     /// Whether there is no mark at all, as on a file system that keeps none.

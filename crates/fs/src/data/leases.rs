@@ -14,7 +14,7 @@ use crate::sys::take_read_lease;
 ///
 /// # Errors
 /// If the kind of file system cannot be found out.
-pub fn has_writers(file: File) -> io::Result<bool> {
-    let kind = fstatfs(&file)?.filesystem_type();
-    Ok(is_local(kind) && !take_read_lease(&file) && Errno::last() == Errno::EAGAIN)
+pub fn has_writers(file: &File) -> io::Result<bool> {
+    let kind = fstatfs(file)?.filesystem_type();
+    Ok(is_local(kind) && !take_read_lease(file) && Errno::last() == Errno::EAGAIN)
 }

@@ -56,6 +56,15 @@ pub fn stamp_of(path: &Path) -> io::Result<Stamp> {
     Ok(stamp_from(fs::statx(fs::CWD, path, AtFlags::SYMLINK_NOFOLLOW, STAMPED)?))
 }
 
+/// The mark on the file that `path` leads to, which is empty if it has none.
+pub fn mark_of(path: &Path) -> io::Result<Vec<u8>> {
+    let mut mark = [0; LONGEST];
+    match fs::getxattr(path, ATTRIBUTE, &mut mark[..]) {
+        Err(error) if error == Errno::NODATA || REFUSALS.contains(&error) => Ok(Vec::new()),
+        length => Ok(mark[..length?].to_vec()),
+    }
+}
+
 fn stamp_from(found: Statx) -> Stamp {
     let has_birth = found.stx_mask & StatxFlags::BTIME.bits() != 0;
     let is_unknown = is_unmapped(found.stx_uid) && found.stx_uid != geteuid().as_raw();
