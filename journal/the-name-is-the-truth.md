@@ -45,6 +45,7 @@ That reverses [an earlier choice](looking-first.md), and takes only a link. Afte
 
 - No checkpoint records that it was shown at a path. So a file in `segments` or on servers that has only been saved as `sheaf:NAME`, and has no signpost, begins empty at a first creation by its path that cannot read. Its checkpoint stays as after any emptying.
 - On servers, a directory on a local disk may be each node's own. An empty path there counts only if the open's rank 0 has seen the file go, or all servers are on loopback.
+  An old signpost there is refused only if its time of change shows that it has been moved.
 
 ## The test
 

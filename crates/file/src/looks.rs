@@ -11,7 +11,6 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -22,7 +21,7 @@ use sheaf::{SheafError, Status};
 use sheaf_core::folder::{Format, flat_image, object_path};
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{AttemptId, Checkpoint, timeouts};
-use sheaf_fs::{Signpost, SignpostText, is_on_local_disk, within_from};
+use sheaf_fs::{Signpost, SignpostText, within_from};
 
 use crate::{OpenOptions, Result};
 
@@ -121,8 +120,8 @@ pub fn around_commit<T>(
     name: &FileName,
     job: RunId,
     options: OpenOptions,
-    commit: impl FnOnce() -> T,
-) -> T {
+    commit: impl FnOnce() -> Result<T>,
+) -> Result<T> {
     let Some(signpost) = Signpost::of(session.site(), name).filter(|_| options.writes) else {
         return commit();
     };
@@ -132,6 +131,10 @@ pub fn around_commit<T>(
     };
     signpost.expect_save(job).unwrap_or_else(|why| warn(&why));
     let outcome = commit();
+    // The store may not answer, and a second wait would only delay the error. A rival's commit needs its text.
+    if outcome.as_ref().is_err_and(|error| error.status != Status::Conflict) {
+        return outcome;
+    }
     if options.flags.by_path {
         show(session, &signpost, name);
     }
@@ -182,7 +185,9 @@ pub fn follow_open(session: &Session, name: &FileName) {
 
 /// Remembers that the file has been at its path, if it is there.
 fn note_if_shown(session: &Session, signpost: &Signpost, name: &FileName) {
-    if let Ok(Some(newest)) = session.wait(session.store().marked_newest(name))
+    // The path must have been taken after that checkpoint's commit.
+    if !is_empty(signpost)
+        && let Ok(Some(newest)) = session.wait(session.store().marked_newest(name))
         && signpost.path().exists()
     {
         remember(name, Seen::At(newest.number, newest.attempt));
@@ -249,23 +254,14 @@ fn wrong_signpost(path: &Path, name: &FileName, text: &SignpostText, record: &Fi
     ))
 }
 
-fn dir_of(signpost: &Signpost) -> &Path {
-    signpost.path().parent().unwrap_or(Path::new("/"))
-}
-
 /// Whether the path is empty, although Sheaf could have put a file there.
 fn is_free(signpost: &Signpost) -> bool {
-    access(dir_of(signpost), Access::WRITE_OK).is_ok() && is_empty(signpost)
+    access(signpost.dir(), Access::WRITE_OK).is_ok() && is_empty(signpost)
 }
 
-/// Whether the path is free, and so for every node. With servers, each may have a directory of its own.
-pub fn may_be_trusted_empty(session: &Session, signpost: &Signpost) -> bool {
-    let is_here = |address: &str| address.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback());
-    let is_one_machine =
-        session.site().cluster.servers.iter().all(|server| is_here(&server.address));
-    let is_shared =
-        || session.folder().is_some() || matches!(is_on_local_disk(dir_of(signpost)), Ok(false));
-    (is_one_machine || is_shared()) && is_free(signpost)
+/// Whether the path is free, and so for every node.
+pub fn may_be_trusted_empty(signpost: &Signpost) -> bool {
+    signpost.is_shared() && is_free(signpost)
 }
 
 /// For an open of an empty path. If that is a creation which is to begin empty, since somebody has taken
@@ -303,7 +299,7 @@ fn find_cleared(
         }
         _ if saver == job => false,
         Some(_) => is_free(signpost),
-        None => may_be_trusted_empty(session, signpost),
+        None => may_be_trusted_empty(signpost),
     };
     if is_cleared && seen.is_none() && (options.flags.may_restart || options.appends) {
         let (path, number) = (signpost.path().display(), newest.number);

@@ -70,8 +70,7 @@ fn try_look_for_missing(name: &FileName, job: u64, is_creating: bool) -> Result<
         // Only what all the job's ranks know may count, or they would disagree.
         let asker = draft_of(job, name, false).id;
         let was_shown = own.lineage.is_some_and(|it| it.job == asker || is_creating);
-        if is_deleted_by(job, name, &own) || (was_shown && may_be_trusted_empty(session, &signpost))
-        {
+        if is_deleted_by(job, name, &own) || (was_shown && may_be_trusted_empty(&signpost)) {
             return Ok(Sight::Absent);
         }
     }

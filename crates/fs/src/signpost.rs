@@ -11,16 +11,18 @@
 use std::fmt::Write as _;
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Read, Write};
+use std::net::SocketAddr;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{Timespec, Timestamps, UTIME_NOW, futimens};
 use sheaf_core::digest::Digest;
 use sheaf_core::folder::CHECKPOINTS_SUFFIX;
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{FileName, RunId};
 use sheaf_net::os::Site;
 
-use crate::{if_present, stamp_of};
+use crate::{if_present, is_on_local_disk, stamp_of};
 
 /// The MPI-IO layer's `looks.c` knows the beginning of this, and the next two.
 const HEADING: &str =
@@ -43,6 +45,8 @@ pub struct Signpost {
     heading: String,
     /// Its `FILE.sheaf`, if it is in a folder.
     home: Option<PathBuf>,
+    /// Whether it is on servers that are not all on this machine, so that the nodes need share no file system.
+    is_spread: bool,
 }
 
 /// A signpost that has been read.
@@ -50,6 +54,8 @@ pub struct Signpost {
 pub struct SignpostText {
     text: String,
     is_outdated: bool,
+    /// Whether nobody has moved or linked it since it was put up.
+    is_unmoved: bool,
 }
 
 fn subject_line(subject: &Path) -> String {
@@ -86,7 +92,9 @@ impl SignpostText {
             body.starts_with(HEADING) && with_digest(body) == *text
         };
         let text = String::from_utf8(bytes).ok().filter(is_whole);
-        Ok(text.map(|text| Self { text, is_outdated: found.mode() & OUTDATED != 0 }))
+        let is_outdated = found.mode() & OUTDATED != 0;
+        let is_unmoved = (found.ctime(), found.ctime_nsec()) == (found.mtime(), found.mtime_nsec());
+        Ok(text.map(|text| Self { text, is_outdated, is_unmoved }))
     }
 
     /// Whether it is the signpost of the file that has this very `path`.
@@ -134,12 +142,16 @@ impl Signpost {
             return Some(Self::new(site.path.join(name), own_name, &place, Some(home)));
         }
         let place = format!("on the servers of {}", site.path.display());
-        name.is_absolute().then(|| Self::new(name.to_owned(), name, &place, None))
+        let is_here =
+            |address: &str| address.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback());
+        let is_spread = !site.cluster.servers.iter().all(|server| is_here(&server.address));
+        name.is_absolute()
+            .then(|| Self { is_spread, ..Self::new(name.to_owned(), name, &place, None) })
     }
 
     fn new(path: PathBuf, subject: &Path, place: &str, home: Option<PathBuf>) -> Self {
         let heading = format!("{}checkpoints: {place}\n{ADVICE}", subject_line(subject));
-        Self { path, heading, home }
+        Self { path, heading, home, is_spread: false }
     }
 
     /// Where it belongs.
@@ -171,7 +183,8 @@ impl Signpost {
     /// Whether the signpost that has this `text` stands for the `newest` checkpoint of its file.
     pub fn stands_for(&self, text: &SignpostText, newest: &KeptCheckpoint) -> io::Result<bool> {
         let Some(number) = text.number() else { return Ok(true) };
-        if text.names(newest) || text.is_outdated {
+        // Another node may have saved the file since, and has had no way to reach this text.
+        if text.names(newest) || text.is_outdated || (text.is_unmoved && !self.is_shared()) {
             return Ok(true);
         }
         match newest.lineage {
@@ -200,8 +213,21 @@ impl Signpost {
         ]))
     }
 
-    fn dir(&self) -> &Path {
+    /// The directory in which it belongs.
+    pub fn dir(&self) -> &Path {
         self.path.parent().unwrap_or(Path::new("/"))
+    }
+
+    /// Whether all nodes are known to have that very directory, and not one of their own.
+    pub fn is_shared(&self) -> bool {
+        !self.is_spread || matches!(is_on_local_disk(self.dir()), Ok(false))
+    }
+
+    /// Follows the naming of the new `file`. Its two times then stay equal until it is moved.
+    fn finish(&self, file: &File) -> io::Result<()> {
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        futimens(file, &Timestamps { last_access: now, last_modification: now }).ok();
+        File::open(self.dir())?.sync_all()
     }
 
     fn prepare(&self, text: &str) -> io::Result<tempfile::NamedTempFile> {
@@ -218,7 +244,7 @@ impl Signpost {
     /// Puts it at its path for the `newest` checkpoint, unless anything is there.
     pub fn put_up(&self, newest: &KeptCheckpoint) -> io::Result<()> {
         match self.prepare(&self.text_for(newest)?)?.persist_noclobber(&self.path) {
-            Ok(_) => File::open(self.dir())?.sync_all(),
+            Ok(file) => self.finish(&file),
             Err(taken) if taken.error.kind() == ErrorKind::AlreadyExists => Ok(()),
             Err(failed) => Err(failed.error),
         }
@@ -248,9 +274,10 @@ impl Signpost {
             let prepared = self.prepare(&new)?;
             // Its user may have moved it away during that sync, or have put a file there.
             if self.standing()?.is_some() {
-                prepared.persist(&self.path)?;
+                self.finish(&prepared.persist(&self.path)?)
+            } else {
+                Ok(())
             }
-            File::open(self.dir())?.sync_all()
         };
         // A full disk must not make a file unreadable whose save has found room.
         let mark = || {
@@ -348,6 +375,19 @@ mod tests {
         assert!(stands_for(&own, &kept(5, None)));
         fs::rename(own.path(), other.path()).unwrap();
         assert!(!stands_for(&other, &kept(5, None)));
+    }
+
+    #[test]
+    fn on_a_nodes_own_disk_a_signpost_stands_for_later_saves_until_it_is_moved() {
+        let dir = tempfile::tempdir_in("/dev/shm").unwrap();
+        let signpost = Signpost { is_spread: true, ..signpost_in(dir.path()) };
+        signpost.put_up(&kept(1, Some(1))).unwrap();
+        assert!(stands_for(&signpost, &kept(2, Some(2))));
+        // A file system's clock moves in steps.
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        fs::rename(signpost.path(), dir.path().join("previous")).unwrap();
+        fs::rename(dir.path().join("previous"), signpost.path()).unwrap();
+        assert!(!stands_for(&signpost, &kept(2, Some(2))));
     }
 
     #[test]

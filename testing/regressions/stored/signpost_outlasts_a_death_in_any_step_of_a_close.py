@@ -2,15 +2,18 @@
 """Rows 230 and 138. A signpost names its checkpoint, and is rewritten around each commit. A job dies in each rename of its second close in
 turn. The restart must get one of the two saves, and never a refusal. So must one after `sheaf rm --after`, or after an import."""
 from rotating import *
+from kit import may_not_fire, shim
 
 wrong, read = [], set()
 trip = shim(HERE.parent / "paths/trip.c")
+# The last job makes too few renames to be held.
+may_not_fire("trip.c")
 for skipped in range(40):
     chain, gates = Chain("segments"), Path(tempfile.mkdtemp(dir=SCRATCH))
     chain.job("save,rst,a")
     with Launch(chain.store, [PROGRAM, "save,rst,b"], 1, "mpich", preload=[trip], cwd=chain.dir, **chain.env,
                 TRIP=f"rename {skipped} {gates}/held *") as job:
-        require(eventually(lambda: (gates / "held.reached").exists() or job.process.poll() is not None), "the job neither ended nor was held")
+        require(eventually(lambda: (gates / "held.ready").exists() or job.process.poll() is not None, 60), "the job hangs")
         has_ended = job.process.poll() is not None
     read.add(found := chain.job("look,rst"))
     if found not in ("aaaaaa", "bbb"):
