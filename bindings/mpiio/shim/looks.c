@@ -179,10 +179,14 @@ static __attribute__((noinline)) bool may_be_sheafs(int descriptor, const char *
     memcpy(path + length, checkpoints, sizeof checkpoints);
     if (getenv("SHEAF_STORE") && may_exist(path)) return true;
     path[length] = 0;
+    if (!getenv("SHEAF_PATHS")) return false;
+    /* A version in doubt has a trail, which without attributes lies only in the directory. */
+    if (may_have_attribute(descriptor, "user.sheaf.saved-as")) return true;
     char *name = strrchr(path, '/') + 1;
+    if (errno == ENOTSUP) *name = 0;
     memmove(name + strlen(notes), name, strlen(name) + 1);
     memcpy(name, notes, strlen(notes));
-    return getenv("SHEAF_PATHS") && may_exist(path);
+    return may_exist(path);
 }
 
 /* The job's own closes are there for it to read, also for a rank that has had no part in them, and so has yet

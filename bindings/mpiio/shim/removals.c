@@ -11,10 +11,7 @@
 
 /* The core makes such calls too, and must not be entered from within. */
 static bool is_ranks_call(void *caller) {
-    extern const char __ehdr_start[] __attribute__((visibility("hidden")));
-    extern const char _etext[] __attribute__((visibility("hidden")));
-    bool is_core = (const char *)caller >= __ehdr_start && (const char *)caller < _etext;
-    return !is_core && is_rank && getpid() == rank_process;
+    return is_rank && getpid() == rank_process && !is_own_call(caller);
 }
 
 static int after_rename(int result, int old_dir, const char *old, int dir, const char *path, void *caller) {

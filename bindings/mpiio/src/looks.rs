@@ -8,7 +8,7 @@ use std::ffi::{CStr, OsStr, c_char, c_int};
 use std::fs::{self, File};
 use std::io;
 use std::mem::ManuallyDrop;
-use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, IntoRawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, IntoRawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -269,8 +269,8 @@ impl Open<'_> {
         self.insist(|| File::open(image)).map(Verdict::Instead)
     }
 
-    /// Judges whatever has the path now.
-    fn judge_name(&self) -> Result<Verdict, String> {
+    /// Judges the `opened` file, and whatever has the path now.
+    fn judge_name(&self, opened: BorrowedFd) -> Result<Verdict, String> {
         let real = self.insist(|| self.path.canonicalize())?;
         if sheaf_file::is_readable(&real)
             && let Some(text) = self.insist(|| SignpostText::at(&real))?
@@ -288,10 +288,11 @@ impl Open<'_> {
             Sight::Flat(image) => return self.instead(&image),
             Sight::AsFound | Sight::Stored(_) => {}
         }
-        if is_protected(self.path)
-            && let Some(place) = Place::of(real.as_os_str().as_bytes())
-        {
-            let checked = sheaf_paths::check_other_jobs(&place, self.job, self.may_restart, false);
+        if let Some(place) = Place::of(real.as_os_str().as_bytes()) {
+            let mut checked = sheaf_paths::check_inode(&place, opened, self.job);
+            if checked.is_ok() && is_protected(self.path) {
+                checked = sheaf_paths::check_other_jobs(&place, self.job, self.may_restart, false);
+            }
             checked.map_err(|it| self.cannot_read(&it.message.unwrap_or_default()))?;
         }
         Ok(Verdict::AsFound)
@@ -305,7 +306,7 @@ impl Open<'_> {
         let mut other = None;
         for _ in 0..MOST_OPENS {
             let file: &File = other.as_ref().unwrap_or(&given);
-            let verdict = self.judge_name();
+            let verdict = self.judge_name(file.as_fd());
             let identity = |found: fs::Metadata| (found.dev(), found.ino());
             let named = self.insist(|| sheaf_file::if_present(self.path.metadata()))?.map(identity);
             if named == Some(identity(self.insist(|| file.metadata())?)) {

@@ -6,19 +6,19 @@ from kit import may_not_fire, shim
 
 wrong, read = [], set()
 trip = shim(HERE.parent / "paths/trip.c")
-# The last job makes too few renames to be held.
-may_not_fire("trip.c")
 for skipped in range(40):
     chain, gates = Chain("segments"), Path(tempfile.mkdtemp(dir=SCRATCH))
     chain.job("save,rst,a")
-    with Launch(chain.store, [PROGRAM, "save,rst,b"], 1, "mpich", preload=[trip], cwd=chain.dir, **chain.env,
-                TRIP=f"rename {skipped} {gates}/held *") as job:
+    hold = f"rename {skipped} {gates}/held *"
+    with Launch(chain.store, [PROGRAM, "save,rst,b"], 1, "mpich", preload=[trip], cwd=chain.dir, **chain.env, TRIP=hold) as job:
         require(eventually(lambda: (gates / "held.ready").exists() or job.process.poll() is not None, 60), "the job hangs")
         has_ended = job.process.poll() is not None
     read.add(found := chain.job("look,rst"))
     if found not in ("aaaaaa", "bbb"):
         wrong.append(f"after a death in rename {skipped}: {found}")
     if has_ended:
+        # The close has no more renames.
+        may_not_fire(hold)
         break
 require(has_ended and read >= {"aaaaaa", "bbb"}, f"the deaths were not on both sides of the commit: {read}")
 
