@@ -180,9 +180,17 @@ pub fn free_last_room(places: &[Place]) -> u64 {
     };
     match free_near(places) {
         // A model may save into a new directory each time, and its dead jobs have then left their files in the others.
-        0 => free_near(&Vec::from_iter(places.iter().flat_map(in_dirs_beside))),
+        0 if has_last_room(places) => {
+            free_near(&Vec::from_iter(places.iter().flat_map(in_dirs_beside)))
+        }
         freed => freed,
     }
+}
+
+/// Whether [`free_last_room`] may find anything to remove.
+pub fn has_last_room(places: &[Place]) -> bool {
+    let dirs = places.iter().cloned().chain(places.iter().flat_map(in_dirs_beside));
+    dirs.flat_map(|dir| places_with_versions(&dir)).any(|place| place.is_missing())
 }
 
 /// A place in each directory that lies beside that of `place`, and that has a `sheaf-incomplete`.

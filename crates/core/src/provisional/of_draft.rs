@@ -128,7 +128,7 @@ impl KeptCheckpoint {
     /// this `SHEAF_KEEP_EVERY`.
     pub fn prepare_commit(&mut self, keep: u32, keep_every: Option<NonZero<u64>>) {
         let (number, first_replaced) = (self.number, self.first_number());
-        self.pin = Pin::at_save(number, keep_every);
+        self.pin = self.pin.or(Pin::at_save(number, keep_every));
         let Some(save) = &mut self.save else { return };
         let is_in_doubt = save.is_in_doubt;
         if is_in_doubt {

@@ -250,7 +250,8 @@ impl InFolder {
         let reads_back = open.leaves_only_one(attempt);
         let OpenSave { base, objects, origin, replaces, progress, is_unread, pinned, .. } = open;
         let policy = attempt.file_policy.ok_or_else(out_of_turn)?;
-        let mut checkpoint = KeptCheckpoint { replaces, save: progress, ..checkpoint };
+        let pin = attempt.pin_at_save(checkpoint.number);
+        let mut checkpoint = KeptCheckpoint { replaces, pin, save: progress, ..checkpoint };
         checkpoint.prepare_commit(policy.keep.get(), attempt.keep_every());
         let earlier = base.as_ref().map(Found::numbers_so_far).unwrap_or_default();
         let says_keep = attempt.context.cluster.folder.is_some_and(|it| it.keep.is_some());
