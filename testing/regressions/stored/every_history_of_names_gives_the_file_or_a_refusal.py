@@ -11,6 +11,10 @@ from concurrent.futures import ThreadPoolExecutor
 from rotating import *
 
 FORTRAN = compiled(HERE / "reads_old.f90", "-w", cc="mpif90.mpich")
+# A launcher may drop the last words of a job that is killed.
+LOGGED = SCRATCH / "logged"
+LOGGED.write_text('#!/bin/sh\nexec "$@" >> out 2>> err\n')
+LOGGED.chmod(0o755)
 SEEDS = range(*map(int, os.environ.get("SEEDS", "0:28").split(":")))
 STORED, NAMES = ["A/rst", "B/rst"], ["A/rst", "B/rst", "A/previous"]
 READS = ("show", "look", "read")
@@ -100,7 +104,9 @@ def follow(seed, route):
             chain.shell(f"export {' '.join(settings)}; {steps}" if with_layer else steps)
             continue
         words = " ".join(step.removeprefix("open,") for step, _ in steps)
-        printed = chain.job(words, FORTRAN if kind == "fortran" else PROGRAM, may_fail=True).split()
+        chain.shell(": > out && : > err")
+        chain.job(f"{FORTRAN if kind == 'fortran' else PROGRAM} {words}", LOGGED, may_fail=True)
+        printed, chain.said = (chain.dir / "out").read_text().split(), (chain.dir / "err").read_text()
         reads = [(step, *due) for step, due in steps if isinstance(due, tuple)]
         has_failed = chain.status == 3 or (chain.status != 0) != ("crash" in words)
         for (step, due, last, is_touched), found in zip(reads, printed):
