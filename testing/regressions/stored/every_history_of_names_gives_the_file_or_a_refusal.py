@@ -3,12 +3,13 @@
 files. Every read, by MPI-IO, C or Fortran, must give what it gives without Sheaf, or be refused with a reason. A path that is empty may
 also give the last save that was made there. One to which nothing has been copied or moved must not be refused.
 SEEDS=FIRST:END chooses other histories."""
+import os
 import random
 import re
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from rotating import *
+from rotating import HERE, PROGRAM, Chain, Cluster, compiled, layer, require, verdict
 
 FORTRAN = compiled(HERE / "reads_old.f90", "-w", cc="mpif90.mpich")
 # A launcher may drop the last words of a job that is killed.
@@ -109,7 +110,7 @@ def follow(seed, route):
         printed, chain.said = (chain.dir / "out").read_text().split(), (chain.dir / "err").read_text()
         reads = [(step, *due) for step, due in steps if isinstance(due, tuple)]
         has_failed = chain.status == 3 or (chain.status != 0) != ("crash" in words)
-        for (step, due, last, is_touched), found in zip(reads, printed):
+        for (step, due, last, is_touched), found in zip(reads, printed, strict=False):
             found, _, parts = found.replace("cold", "missing").partition(":")
             # Only a flat file can be read without MPI-IO, or by another name.
             needs_flat = step.startswith(("read", "open")) or step.endswith("previous")

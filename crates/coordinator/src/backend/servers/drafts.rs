@@ -61,6 +61,7 @@ async fn commit_revision(
             number,
             replaces,
             save: save.to_commit(),
+            pin: owner.pin_at_save(number),
             report: Box::new(report.clone()),
             ..new.clone()
         };
