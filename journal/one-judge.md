@@ -28,6 +28,19 @@ It judged the name after the open, and took its own errors for absence. Testers 
 A call was taken for the layer's own by its return address. That was enough while only missing files were looked at.
 Once a successful `stat` asked the store, a profiler in front of the layer made the store's own thread wait for itself. The layer now looks past profilers, by a table that it makes as it is loaded.
 
+## What it costs
+
+Three runs each of one rank, on a loaded machine, with `SHEAF_FILES`, `SHEAF_STORE` and `SHEAF_PATHS` set. The old build is the release of 0.3.0. The new one is a debug build, which has the round's other changes too.
+
+| | before | after |
+| --- | --- | --- |
+| `stat` of an ordinary file | 0.8 to 1.0 µs | 0.8 to 1.0 µs |
+| `access` | 0.6 to 0.8 µs | 1.6 to 2.1 µs |
+| `open` and `close` | 7.8 to 8.9 µs | 9.0 to 10.8 µs |
+| a save of 64 bytes in `segments` | 123 to 135 ms | 144 to 182 ms |
+| the same in `flat` | 134 to 144 ms | 156 to 175 ms |
+
 ## What is left
 
 Before `MPI_Init` a process may be `cp`, so it gets what is at the path. A job that has opened a signpost by then is stopped in `MPI_Init`, but one that has only asked for its size is not.
+A program that takes a failed read for a missing restart, as one may that calls `H5Fis_hdf5` on a signpost, starts cold after the layer's message.

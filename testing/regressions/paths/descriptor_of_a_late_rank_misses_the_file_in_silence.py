@@ -41,7 +41,8 @@ def problem(flavour: str, steps: str) -> str | None:
         where = folder(rst=b"o" * 16)
         job = Mpi(flavour, 2, where, f"0/fopen,1,rst barrier {steps}", sheaf, preload=[NO_LEASES]).wait(300)
         require(not job.hung and (sheaf or job.is_clean), f"{steps}: {job}")
-        outcomes.append((job.is_clean, job.outcomes("fget"), runs(where / "rst"), listing(where)))
+        # After a close that has written less than the one before, the replaced version stays until the next commit.
+        outcomes.append((job.is_clean, job.outcomes("fget"), runs(where / "rst"), listing(where, ".replaced")))
     is_refused = "ERR_FILE_IN_USE" in job.outcomes("open") and "Close that descriptor" in job.err and runs(where / "rst") == "a4o12"
     if outcomes[0] == outcomes[1] or (is_refused and steps in MAY_FAIL):
         return None

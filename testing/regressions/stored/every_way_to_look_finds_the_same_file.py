@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Row 230. Nothing is at the path of a stored file: it is in SHEAF_FROM, or has been moved away. Every call by which a rank may look for it
 must find it, with its size. An open must give its bytes or be refused, and must leave no empty file in its place."""
-from rotating import *
+from rotating import Chain
+from steps import HERE, compiled, verdict
 
 LOOKER = compiled(HERE / "looks_every_way.c", "-w", cc="mpicc.mpich")
 WAYS = "stat lstat fstatat statx euidaccess faccessat openat open-to-update open-to-create open-to-restream open-to-stream open-to-append"

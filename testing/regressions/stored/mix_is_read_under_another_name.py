@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Row 250. A job dies between the opens of one save, and its script gives the file another name, perhaps in another directory. A rank that
 opens that name, with MPI-IO or without, must be refused. Once the mix has been accepted it must get it."""
-from rotating import *
+from rotating import Chain
+from steps import require, verdict
 
 wrong = []
 for route in "flat", "ordinary":

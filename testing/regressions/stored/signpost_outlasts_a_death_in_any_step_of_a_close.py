@@ -1,8 +1,11 @@
 #!/usr/bin/python3
 """Rows 230 and 138. A signpost names its checkpoint, and is rewritten around each commit. A job dies in each rename of its second close in
 turn. The restart must get one of the two saves, and never a refusal. So must one after `sheaf rm --after`, or after an import."""
-from rotating import *
-from kit import may_not_fire, shim
+import tempfile
+from pathlib import Path
+
+from rotating import PROGRAM, Chain
+from steps import HERE, SCRATCH, Launch, eventually, may_not_fire, require, shim, verdict
 
 wrong, read = [], set()
 trip = shim(HERE.parent / "paths/trip.c")
@@ -11,7 +14,7 @@ for skipped in range(40):
     chain.job("save,rst,a")
     hold = f"rename {skipped} {gates}/held *"
     with Launch(chain.store, [PROGRAM, "save,rst,b"], 1, "mpich", preload=[trip], cwd=chain.dir, **chain.env, TRIP=hold) as job:
-        require(eventually(lambda: (gates / "held.ready").exists() or job.process.poll() is not None, 60), "the job hangs")
+        require(eventually(lambda held=gates / "held.ready": held.exists() or job.process.poll() is not None, 60), "the job hangs")
         has_ended = job.process.poll() is not None
     read.add(found := chain.job("look,rst"))
     if found not in ("aaaaaa", "bbb"):
