@@ -155,7 +155,7 @@ Each was made once. A cut after a success came as soon as the first rank had rep
 Under `SHEAF_PATHS`, a job's record of an open file is written and renamed with no sync, since it means nothing once the job is dead. But an eviction drops cached writes under a living job.
 A record of 85 bytes then had none. That close failed, and so did each later open by that job, with "the job's record of the file is damaged". The previous file stayed whole, and the next job saved.
 
-It is [open](../docs/bugs.md#through-mpi-io), as `paths/eviction_fails_every_later_open_of_a_path`. A sync and a read-back of the record before its rename should mend it, at the cost of a sync for each change of the record. That was not tried.
+On Lustre the record is [now synced and read back](bugs/eviction-lost-the-jobs-record.md) before its rename.
 
 ### Metadata requests
 

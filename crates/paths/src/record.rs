@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::provisional::Edits;
 use sheaf_core::timeouts;
-use sheaf_fs::is_coherent;
+use sheaf_fs::{CheckedFile, is_coherent};
 use sheaf_net::os::{block_signals, thread_builder};
 
 use crate::departures;
@@ -320,6 +320,17 @@ impl Record {
     }
 }
 
+/// Lustre drops what an evicted client has not synced, with no error. A record that was lost so would
+/// fail all the job's later opens of the file.
+fn write_surely(file: &File, bytes: &[u8]) -> io::Result<()> {
+    if !CheckedFile::reads_back(file)? {
+        return file.write_all_at(bytes, 0);
+    }
+    let checked = CheckedFile::new(file)?;
+    checked.write_at(0, bytes)?;
+    checked.sync()
+}
+
 fn read_own_record(place: &Place, job: u64) -> io::Result<Vec<u8>> {
     let mut file = place.note(job, Note::Record).open()?;
     if !is_own(place, &file)? {
@@ -439,7 +450,7 @@ impl Locked {
         let is_private = rights.any(Rights::has_attributes);
         let write = || {
             let file = new.create(if is_private { PRIVATE_RECORD_MODE } else { RECORD_MODE })?;
-            file.write_all_at(&encode(&self.record), 0)?;
+            write_surely(&file, &encode(&self.record))?;
             flush::close_and_rename(file, &new, &stored)
         };
         insist(|| write().inspect_err(|_| _ = new.remove()))
