@@ -193,19 +193,17 @@ void route_alone(const char *path, struct route *route) {
 struct route route_together(MPI_Comm comm, const char *path) {
     struct route route = {.kind = LEFT_TO_MPI};
     if (!path || !is_intracommunicator(comm)) return route;
-    int rank, size;
+    int rank;
     PMPI_Comm_rank(comm, &rank);
-    PMPI_Comm_size(comm, &size);
     if (rank == 0) route_alone(path, &route);
     PMPI_Bcast(&route, sizeof route, MPI_BYTE, 0, comm);
-    if (size > 1 && are_several_files(comm, path, &route)) route.kind = REFUSED;
     return route;
 }
 
 static int open_by_route(struct file *file, MPI_Comm comm, const char *path, MPI_Info info) {
     int clobber = take_deferred_clobber(path);
     file->route = route_together(comm, path);
-    if (file->route.kind == REFUSED) return fail_without_file(MPI_ERR_BAD_FILE);
+    if (file->route.kind == REFUSED || would_mix_files_up(file, comm, path)) return fail_without_file(MPI_ERR_BAD_FILE);
     if (file->route.kind == LEFT_TO_MPI) {
         /* The path may lead to one of Sheaf's files all the same, as a link does. */
         int code = open_natively(comm, path, file->mode, info, &file->handle, true);

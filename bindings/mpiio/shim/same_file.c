@@ -41,21 +41,27 @@ static uint64_t place_of(const char *path) {
     return stat(resolved, &directory) == 0 ? hash + 31 * directory.st_ino : spelling_of(path);
 }
 
-bool are_several_files(MPI_Comm comm, const char *path, const struct route *route) {
-    if (route->kind == REFUSED || is_same_on_all(comm, spelling_of(path))) return false;
+/* MPI itself opens an ordinary file for a reader, unless the job has a draft of it. */
+static bool is_read_natively(const struct file *file, const char *path, const struct route *own) {
+    char draft[4096];
+    bool is_ordinary = own->kind != STORED && own->kind != REFUSED && file->route.kind != STORED;
+    return is_ordinary && file->mode & MPI_MODE_RDONLY && !path_of_draft(path, job_name(MPI_COMM_SELF), draft);
+}
+
+bool would_mix_files_up(const struct file *file, MPI_Comm comm, const char *path) {
+    if (file->ranks.size == 1 || is_same_on_all(comm, spelling_of(path))) return false;
     /* The store's open compares such names itself. */
     if (!is_so_on_any(comm, !sheaf_name(path))) return false;
     struct route own;
     find_route(path, &own);
-    if (!is_so_on_any(comm, own.kind != LEFT_TO_MPI || route->kind != LEFT_TO_MPI)) return false;
+    if (!is_so_on_any(comm, own.kind != LEFT_TO_MPI || file->route.kind != LEFT_TO_MPI)) return false;
     /* A rank that lacks the settings has no name in the store. */
     bool has_names = !is_so_on_any(comm, own.kind != STORED);
     if (has_names && is_same_on_all(comm, tally_of(own.name))) return false;
     if (is_same_on_all(comm, place_of(path))) return false;
+    if (!is_so_on_any(comm, !is_read_natively(file, path, &own))) return false;
 
-    int rank;
-    PMPI_Comm_rank(comm, &rank);
-    if (rank == 0)
+    if (file->ranks.rank == 0)
         fprintf(stderr, "sheaf: cannot open %s: other ranks of the same call name another file, or are in another directory. "
                         "Open a rank's own file on MPI_COMM_SELF\n", path);
     return true;

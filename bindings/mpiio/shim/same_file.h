@@ -4,7 +4,7 @@
 
 #include "shim.h"
 
-/* Collective. Says why, if the ranks' paths lead to several files and any of those is Sheaf's. Rank zero has found the `route`. */
-bool are_several_files(MPI_Comm comm, const char *path, const struct route *route);
+/* Collective. Says why, if the ranks' paths lead to several files, and some rank would not get its own. The `file` has its route. */
+bool would_mix_files_up(const struct file *file, MPI_Comm comm, const char *path);
 
 #endif

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
-"""Rows 5 and 57. An open fails on all ranks if they name several files and any is Sheaf's. One file may be spelt in several ways."""
+"""Rows 5 and 57. An open fails on all ranks if they name several files, and some would not get their own.
+One file may be spelt in several ways."""
 from steps import Folder, take, verdict
 
 
@@ -39,4 +40,11 @@ for kind, store_of in STORES.items():
     problems += [f"{kind}: {how} was let through" for how, steps in SEVERAL.items() if outcome(store_of, steps) != 2]
     saving = ["write_all a 0+ 4 a", "close a"]
     problems += [f"{kind}: {how} was refused" for how, steps in ONE.items() if outcome(store_of, [*steps, *saving])]
+
+folder = Folder()
+for rank, letter in enumerate("ab"):
+    (folder.dir / f"{rank}.rst").write_text(letter * 4)
+reading = [*(f"{rank}: open a world read {rank}.rst" for rank in (0, 1)), "read a 0 4 => read", "close a"]
+read = take(folder, reading, mpi="mpich", cwd=folder.dir, SHEAF_PATHS="*.rst").of("read", "found")
+problems += [f"readers of their own ordinary files got {read}"] * (read != ["a*4", "b*4"])
 verdict(not problems, "; ".join(problems) or "only opens of several files failed")
