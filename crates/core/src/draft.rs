@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::at_most;
 use crate::image::{Blob, FileSpan, Root};
-use crate::provisional::{DraftSave, Edits, Save};
+use crate::provisional::{DraftSave, Edits, Save, Verdict};
 use crate::records::{File, KeptCheckpoint};
 use crate::{AttemptId, Call, Checkpoint, Epoch, FileName, MAX_FILE_SIZE, ObjectId};
 use crate::{RunId, SheafError, Status};
@@ -204,6 +204,17 @@ pub struct Revision {
     pub is_abandoned: bool,
     /// See [`DraftRecord::lineage`].
     pub lineage: Option<Lineage>,
+    /// See [`DraftRecord::base`].
+    pub base: DraftBase,
+}
+
+/// What a close has done.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Closed {
+    /// What it leaves to the end of its job.
+    pub verdict: Verdict,
+    /// The checkpoint that has its writes. If another member has committed that, its attempt may be unknown.
+    pub checkpoint: DraftBase,
 }
 
 /// How an open finds the other opens of its job.
@@ -438,6 +449,7 @@ impl File {
             is_committed: !record.must_commit(checkpoint.number),
             is_abandoned: record.is_abandoned,
             lineage: record.lineage,
+            base: record.base,
             checkpoint,
         })
     }

@@ -566,7 +566,7 @@ impl File {
     }
 
     /// Whether the checkpoint of this identity may be among those that are kept or have expired.
-    fn may_descend_from(&self, name: &FileName, (number, saved_by): Identity) -> bool {
+    pub fn may_descend_from(&self, name: &FileName, (number, saved_by): Identity) -> bool {
         match self.identities().find(|(kept, _)| *kept == number) {
             Some((_, kept)) => kept.zip(saved_by).is_none_or(|(kept, saved_by)| kept == saved_by),
             None => self.error_for_absent(name, number).status != Status::NotCommitted,

@@ -7,10 +7,11 @@ use std::path::Path;
 use parking_lot::Mutex;
 use sheaf::Status;
 use sheaf::drafts::{FileName, JobDraft, Session};
+use sheaf_core::comm::Comm;
 
 use crate::endings::{self, Undecided};
 use crate::session::{existing_session, session};
-use crate::{Result, last_read, looks};
+use crate::{Result, going_back, last_read, looks};
 
 /// The files that this process has deleted while its job had no name, and under which name it has hidden each.
 static DELETED: Mutex<BTreeMap<FileName, Option<JobDraft>>> = Mutex::new(BTreeMap::new());
@@ -35,6 +36,9 @@ fn hide(name: &FileName, job: JobDraft) -> Result<()> {
     // After any other error it may be hidden all the same.
     if hidden.as_ref().err().is_none_or(|error| error.status != Status::NotCommitted) {
         endings::remember(name, Undecided::Change(job.id));
+    }
+    if hidden.as_ref().err().is_none_or(|error| error.status == Status::NotCommitted) {
+        going_back::note_deletion(Comm::ALONE, name);
     }
     looks::take_down_if_removed(session, name);
     hidden

@@ -13,13 +13,14 @@ use parking_lot::Mutex;
 use sheaf::drafts::{ByteRange, Copiers, Departure, JobDraft, Session, Vouching, decode, encode};
 use sheaf::drafts::{Draft, DraftTicket, FIRST_REVISION, FileName, MAX_DEPTH, OpenFlags, RunId};
 use sheaf::{Piece, RankMemory, SheafError, Status};
-use sheaf_core::draft::{Stage, Writers};
+use sheaf_core::draft::{Closed, Stage, Writers};
 use sheaf_core::open_file::Edit;
 use sheaf_core::provisional::{Edits, Verdict};
 
 use crate::access::{Access, AccessRuns};
 use crate::buffer::WriteBuffer;
 use crate::exchange::{self, Exchange, ExchangeFile, ExchangeKind};
+use crate::going_back::{self, GoneBack};
 use crate::held::ConnectHolders;
 use crate::last_read::{self, Source};
 use crate::memory::{DestinationBytes, SourceBytes};
@@ -82,6 +83,8 @@ pub struct OpenDraft {
     ahead: ReadAhead,
     /// The checkpoint in `SHEAF_FROM` that the open has begun from, if it has.
     source: Option<Source>,
+    /// Set if the draft lacks what the job last saved or found.
+    gone_back: Option<GoneBack>,
     /// Calls through handles that have outlasted the open fail.
     has_ended: bool,
     pub is_aborted: bool,
@@ -119,6 +122,7 @@ impl OpenDraft {
         let stored = StoredBytes::new(session, comm, name, ticket);
         let mut open = Self { source, ..Self::new(name.clone(), options, owned, stored) };
         open.check_same_store(comm).inspect_err(|_| open.end(comm, false))?;
+        open.gone_back = GoneBack::find(comm, session, name, open.stored.revision(), options.flags);
         Ok(open)
     }
 
@@ -165,6 +169,7 @@ impl OpenDraft {
             borrowed: Pending::default(),
             ahead: ReadAhead::default(),
             source: None,
+            gone_back: None,
             has_ended: false,
             is_aborted: false,
         }
@@ -523,6 +528,7 @@ impl OpenDraft {
             comm.lead(|| self.note_read_in_store(source))?;
             last_read::note(&self.name, source);
         }
+        self.gone_back.iter_mut().for_each(|gone_back| gone_back.note_read(runs));
         let above = [self.stored.overlay(), self.buffer.pending(), &borrowed];
         Ok(pending::read_over(above, self.known_size(), runs, stored, &*memory))
     }
@@ -669,15 +675,16 @@ impl OpenDraft {
         let owned = self.take_owned();
         let committed = self.stored.session.with_copiers(comm, |copiers| {
             let commit = |draft| self.commit_close(draft, declared, &edits, copiers);
-            owned.map_or(Ok(Verdict::Whole), commit)
+            owned.map_or(Ok(Closed::default()), commit)
         });
         self.conclude_close(comm, committed)
     }
 
     /// Collective. Gives all ranks the outcome of a close, which the one that has `committed` it knows.
-    fn conclude_close(&self, comm: Comm, committed: Result<Verdict>) -> Result<()> {
-        let may_be_cut_short = matches!(committed, Ok(Verdict::MayBeCutShort));
-        comm.agree(committed.map(drop)).inspect_err(|_| self.share_failure(comm))?;
+    fn conclude_close(&self, comm: Comm, committed: Result<Closed>) -> Result<()> {
+        let closed = comm.agree(committed).inspect_err(|_| self.share_failure(comm))?;
+        going_back::note_commit(comm, &self.name, closed.checkpoint, self.stored.revision());
+        let may_be_cut_short = closed.verdict == Verdict::MayBeCutShort;
         // Any one of them may be the first to exit with an error, and its launcher then kills the others.
         endings::note_close(&self.name, self.job_draft().id, comm.any(may_be_cut_short));
         Ok(())
@@ -689,7 +696,7 @@ impl OpenDraft {
         let edits = edits.of_all(comm);
         let committed = self.stored.session.with_copiers(comm, |copiers| {
             if comm.rank > 0 {
-                return Ok(Verdict::Whole);
+                return Ok(Closed::default());
             }
             let (second, _) = self.join_again(false)?;
             self.commit_close(second, declared, &edits, copiers)
@@ -724,6 +731,7 @@ impl OpenDraft {
         let stored = StoredBytes::new(self.stored.session, Comm::ALONE, &self.name, ticket);
         let mut reopened = Self::new(self.name.clone(), self.options, Some(draft), stored);
         reopened.buffer.capacity = self.buffer.capacity;
+        reopened.gone_back = self.gone_back.clone();
         Ok(reopened)
     }
 
@@ -763,6 +771,9 @@ impl OpenDraft {
             // No other open shares a snapshot's draft, so nothing need wait for its end.
             Some(draft) => session.after_close(draft.discard()),
             None => {}
+        }
+        if let Some(gone_back) = self.gone_back.take_if(|_| !self.options.writes) {
+            gone_back.end_if_all_read(comm, &self.name);
         }
         // Otherwise another rank's next open might find the draft still in use, and outdated.
         comm.barrier();
@@ -834,12 +845,18 @@ impl OpenDraft {
         declared: u64,
         edits: &Edits,
         copiers: Copiers,
-    ) -> Result<Verdict> {
+    ) -> Result<Closed> {
+        if let Some(gone_back) = &self.gone_back
+            && let Err(refusal) = gone_back.check_close(&self.name, edits)
+        {
+            self.leave(draft, true);
+            return Err(refusal);
+        }
         let edits = Edits { is_by_library: self.options.is_by_library, ..edits.clone() };
         let edits = Some(&edits).filter(|_| !self.options.is_update);
-        let verdict = self.commit(draft, declared, edits, copiers)?;
-        endings::note_commit(&self.name, self.job_draft().id, verdict);
-        Ok(verdict)
+        let closed = self.commit(draft, declared, edits, copiers)?;
+        endings::note_commit(&self.name, self.job_draft().id, closed.verdict);
+        Ok(closed)
     }
 
     fn commit(
@@ -848,7 +865,7 @@ impl OpenDraft {
         declared: u64,
         edits: Option<&Edits>,
         copiers: Copiers,
-    ) -> Result<Verdict> {
+    ) -> Result<Closed> {
         let session = self.stored.session;
         let close = || session.close(&mut draft, declared, edits, copiers);
         let outcome =

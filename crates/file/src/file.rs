@@ -24,7 +24,7 @@ use crate::other_opens::{
 };
 use crate::session::session;
 use crate::state::{Closing, FileState, SharedState, lock_together};
-use crate::{Result, deleting};
+use crate::{Result, deleting, going_back};
 use sheaf_core::comm::Comm;
 
 /// The process's read-only handles. Each has a flag, which is set once HDF5 writes that file beside it.
@@ -189,6 +189,7 @@ impl OpenFile {
                 Err(never_committed) if never_committed.status == Status::NotCommitted => Ok(()),
                 result => result,
             })?;
+            going_back::note_deletion(self.comm, &self.name);
         }
         Ok(has_committed)
     }

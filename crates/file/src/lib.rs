@@ -29,6 +29,7 @@ mod early_reader;
 mod endings;
 mod exchange;
 mod file;
+mod going_back;
 mod held;
 mod holdings;
 mod incomplete;

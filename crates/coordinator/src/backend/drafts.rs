@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage, Writers};
+use sheaf_core::draft::{
+    Closed, DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage, Writers,
+};
 use sheaf_core::image::{Part, Root};
-use sheaf_core::provisional::{DraftSave, Edits, Mark, Verdict};
+use sheaf_core::provisional::{DraftSave, Edits, Mark};
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{AttemptId, Checkpoint, FileName, RunId, SheafError};
 use sheaf_folder::Voucher;
@@ -96,14 +98,14 @@ pub trait Drafts: Send + Sync {
     ) -> Result<DraftRecord, SheafError>;
 
     /// Makes a draft's newest revision the next checkpoint of `file`, unless that has its bytes. The close
-    /// has made these `edits`, or else stands by itself. Gives what that leaves to the end of its job.
+    /// has made these `edits`, or else stands by itself.
     async fn commit_draft(
         &self,
         owner: Attempt<'_>,
         file: &FileName,
         draft: RunId,
         edits: Option<&Edits>,
-    ) -> Result<Verdict, SheafError>;
+    ) -> Result<Closed, SheafError>;
 
     /// See [`sheaf_folder::Folder::check_path`]. Only a flat file is at its path.
     async fn check_path(&self, _: &Context, _: &FileName) -> Result<bool, SheafError> {

@@ -11,8 +11,8 @@
 use std::collections::BTreeSet;
 
 use sheaf_core::catalog_log::Policy;
-use sheaf_core::draft::{DraftStart, JobDraft, OpenFlags};
-use sheaf_core::provisional::{Edits, Verdict};
+use sheaf_core::draft::{Closed, DraftStart, JobDraft, OpenFlags};
+use sheaf_core::provisional::Edits;
 use sheaf_core::records::{File, Purpose};
 use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, RunId, SheafError, Status};
 use sheaf_fs::Signpost;
@@ -215,7 +215,7 @@ impl Draft {
         &mut self,
         declared: u64,
         edits: Option<&Edits>,
-    ) -> Result<Verdict, SheafError> {
+    ) -> Result<Closed, SheafError> {
         // The saves may have used servers that were added after the draft began.
         self.client = self.client.up_to_date().await;
         let mut attempt = self.client.resume_attempt(self.id);

@@ -50,6 +50,12 @@ impl Edits {
         !self.written.is_empty() || self.has_unknown_writes || self.cut.is_some()
     }
 
+    /// Whether the file is known to keep none of the bytes that it had before offset `end`.
+    pub fn replace_all_before(&self, end: u64) -> bool {
+        let uncut = ByteRange::new(0, self.cut.map_or(end, |cut| cut.min(end)));
+        self.written.covers(&uncut.into())
+    }
+
     /// Adds what another open has done.
     pub fn merge(&mut self, other: &Self) {
         self.written.merge(&other.written);

@@ -8,7 +8,8 @@ use futures::future::{Either, select};
 use sheaf_coordinator::{CopiedShare, CopyOrder, Draft};
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::comm::Comm;
-use sheaf_core::provisional::{Edits, Verdict};
+use sheaf_core::draft::Closed;
+use sheaf_core::provisional::Edits;
 
 use super::Session;
 use crate::SheafError;
@@ -53,7 +54,7 @@ impl Session {
         declared: u64,
         edits: Option<&Edits>,
         copiers: Copiers,
-    ) -> Result<Verdict, SheafError> {
+    ) -> Result<Closed, SheafError> {
         let (sender, mut orders) = mpsc::unbounded();
         if copiers.0.size > 1 {
             draft.share_copies_with(sender.clone());

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use sheaf_core::draft::{DraftBase, DraftRecord, FIRST_REVISION, given_up, outdated};
+use sheaf_core::draft::{Closed, DraftBase, DraftRecord, FIRST_REVISION, given_up, outdated};
 use sheaf_core::folder::{Description, Format};
 use sheaf_core::image::Root;
 use sheaf_core::provisional::{Edits, Verdict};
@@ -30,7 +30,7 @@ impl InFolder {
         file: &FileName,
         id: RunId,
         edits: Option<&Edits>,
-    ) -> Result<Verdict, SheafError> {
+    ) -> Result<Closed, SheafError> {
         let run = owner.id.run;
         let mut backoff = Backoff::up_to(timeouts::FOLDER_SWAP_PAUSE);
         let mut failed = None;
@@ -57,7 +57,7 @@ impl InFolder {
                 if newest.exists() && number > FIRST_REVISION {
                     self.folder.persist(|| checkpoints.make_durable()).await;
                 }
-                return Ok(verdict);
+                return Ok(Closed { verdict, checkpoint: revision.base });
             }
             let is_shared = record.members().any(|member| member != run);
             let DraftRecord { base, save, .. } = record.draft.unwrap_or_default();
@@ -116,7 +116,7 @@ impl InFolder {
                     if !newest.exists() {
                         self.folder.forget_reads(id).await;
                     }
-                    return Ok(verdict);
+                    return Ok(Closed { verdict, checkpoint: own });
                 }
                 Err(error) if id == run => {
                     // If this open was given up meanwhile, its files went with it, and nothing is damaged.

@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use sheaf_core::draft::{DraftBase, DraftOrigin, DraftRecord, DraftStart, Writers};
+use sheaf_core::draft::{Closed, DraftBase, DraftOrigin, DraftRecord, DraftStart, Writers};
 use sheaf_core::draft::{JobDraft, Revision, Stage, given_up};
 use sheaf_core::folder::{Format, Found, record_of};
 use sheaf_core::image::{Part, Root};
-use sheaf_core::provisional::{Edits, Mark, Verdict};
+use sheaf_core::provisional::{Edits, Mark};
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::retry::may_pass;
 use sheaf_core::{AttemptId, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
@@ -543,7 +543,7 @@ impl Drafts for InFolder {
         file: &FileName,
         draft: RunId,
         edits: Option<&Edits>,
-    ) -> Result<Verdict, SheafError> {
+    ) -> Result<Closed, SheafError> {
         self.close(owner, file, draft, edits).await
     }
 

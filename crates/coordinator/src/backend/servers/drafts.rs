@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::FutureExt;
-use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage, Writers};
+use sheaf_core::draft::{
+    Closed, DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage, Writers,
+};
 use sheaf_core::image::{Manifest, Part, Root};
 use sheaf_core::numbers::is_out_of_service;
-use sheaf_core::provisional::{DraftSave, Edits, Mark, Verdict};
+use sheaf_core::provisional::{DraftSave, Edits, Mark};
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
 use sheaf_core::{AttemptId, Boot, Checkpoint, FileName, Report, RunId, SheafError, timeouts};
 use sheaf_folder::Voucher;
@@ -185,11 +187,11 @@ impl Drafts for OnServers {
         file: &FileName,
         draft: RunId,
         edits: Option<&Edits>,
-    ) -> Result<Verdict, SheafError> {
+    ) -> Result<Closed, SheafError> {
         let context = owner.context;
         let (revision, save) = context.ledger.hold_draft(owner.id, file, draft, edits).await?;
         if revision.is_committed {
-            return Ok(save.verdict());
+            return Ok(Closed { verdict: save.verdict(), checkpoint: revision.base });
         }
         let lease = owner.lease();
         owner.report.file_size = revision.checkpoint.size;
@@ -207,10 +209,15 @@ impl Drafts for OnServers {
                 outcome => break outcome?,
             }
         };
-        if report.checkpoint > Checkpoint(0) {
+        let (number, attempt) = if report.checkpoint > Checkpoint(0) {
             events::committed(owner.id, file, &report);
-        }
-        Ok(save.verdict())
+            (report.checkpoint, Some(owner.id))
+        } else {
+            // Another member has committed these writes meanwhile.
+            (Checkpoint(revision.base.number.0.saturating_add(1)), None)
+        };
+        let checkpoint = DraftBase { number, attempt, ..DraftBase::default() };
+        Ok(Closed { verdict: save.verdict(), checkpoint })
     }
 
     async fn marked_newest(
