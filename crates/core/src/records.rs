@@ -100,7 +100,7 @@ pub struct Run {
     pub decided_at: u64,
     /// The latest call whose lease lapsed without losing the run. See [`Self::note_lapse`].
     pub lapsed_in: Option<Call>,
-    /// The ends of the [polls](crate::tree::Poll) that a rank could still ask about.
+    /// The ends of the [polls](crate::tree::Poll) in which a rank has got no result.
     pub polls: std::collections::BTreeMap<u64, crate::tree::PollEnd>,
 }
 
@@ -530,6 +530,10 @@ impl File {
         let is_due = self.ends_as_seen(name, after, seen)?;
         if let Some(number) = after.filter(|_| is_due) {
             self.check_no_pin_after(name, number)?;
+        }
+        // A deleted file yields its room only while it has no pin.
+        if is_due && after.is_none() && self.is_pinned_since(seen) {
+            return Err(changed_during_removal(name));
         }
         Ok(is_due)
     }
