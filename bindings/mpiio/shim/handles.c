@@ -1,4 +1,5 @@
 /* Routing each open, and the list of the files that are open and Sheaf's, or that a later open must heed. */
+#include "same_file.h"
 #include "shim.h"
 
 #include <limits.h>
@@ -202,7 +203,7 @@ struct route route_together(MPI_Comm comm, const char *path) {
 static int open_by_route(struct file *file, MPI_Comm comm, const char *path, MPI_Info info) {
     int clobber = take_deferred_clobber(path);
     file->route = route_together(comm, path);
-    if (file->route.kind == REFUSED) return fail_without_file(MPI_ERR_BAD_FILE);
+    if (file->route.kind == REFUSED || would_mix_files_up(file, comm, path)) return fail_without_file(MPI_ERR_BAD_FILE);
     if (file->route.kind == LEFT_TO_MPI) {
         /* The path may lead to one of Sheaf's files all the same, as a link does. */
         int code = open_natively(comm, path, file->mode, info, &file->handle, true);

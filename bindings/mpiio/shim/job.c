@@ -322,6 +322,14 @@ bool do_all_ranks_finalize_here(void) {
     return has_met || (has_entered && at_board(take_census));
 }
 
+bool has_taken_census(void) {
+    return has_entered;
+}
+
+uint64_t step_name(void) {
+    return name_of_step;
+}
+
 /* It counts its own pauses, so a job that was suspended does not give up. */
 static void *end_job_unless_met(void *unused) {
     sigset_t all;
@@ -387,6 +395,7 @@ void enter_job(void) {
     PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
     PMPI_Comm_size(MPI_COMM_WORLD, &ranks);
     if (rank == 0) warn_of_ignored_settings();
+    watch_for_outsiders(rank, ranks);
     is_board_usable = !is_started_by_srun(ranks, &name_of_step);
     if (is_whole_job(MPI_COMM_SELF)) return meet_whole_job(MPI_COMM_WORLD);
     /* The setting names the job without a name service, so that files which only some ranks open

@@ -40,6 +40,8 @@ pub struct Attempt<'a> {
     pub only_finds: bool,
     /// Whether it may need any bytes of the checkpoint that it follows.
     pub may_inherit: bool,
+    /// Whether it saves a copy of another store's checkpoint, which is to be pinned as if by hand.
+    pub is_copy: bool,
     /// The policy in the catalog or, until the attempt is opened, that in the cluster file.
     pub policy: Policy,
     /// Whether the list of servers in that policy has changed since the attempt began to write.
@@ -75,6 +77,8 @@ pub struct Attempt<'a> {
     pub asked_compression: Compression,
     /// The encoded list of arrays that goes with each manifest that it stores. None, unless they are set.
     pub lists: Vec<Bytes>,
+    /// On servers, how many saves like this one must fit before a checkpoint of its file expires.
+    pub saves_to_hold: u64,
     /// The highest epoch that has been granted or written under.
     pub last_epoch: Epoch,
     /// Servers that answer, but get no more writes because their syncs have failed or been late.
@@ -107,6 +111,7 @@ impl<'a> Attempt<'a> {
             is_open,
             only_finds: false,
             may_inherit: true,
+            is_copy: false,
             policy,
             has_new_roster: false,
             retired: BTreeSet::new(),
@@ -124,6 +129,7 @@ impl<'a> Attempt<'a> {
             copiers: None,
             asked_compression: Compression::Off,
             lists: Vec::new(),
+            saves_to_hold: 1,
             yielding,
             last_epoch,
             avoided,
@@ -153,11 +159,15 @@ impl<'a> Attempt<'a> {
         self.file_policy.map_or(self.policy.keep, |policy| policy.keep.get())
     }
 
+    /// Its job's `SHEAF_KEEP_EVERY`.
+    pub fn keep_every(&self) -> Option<std::num::NonZero<u64>> {
+        let cluster = &self.context.cluster;
+        cluster.folder.map_or(cluster.keep_every, |options| options.keep_every)
+    }
+
     /// The pin that a checkpoint gets if the attempt commits it under this `number`.
     pub fn pin_at_save(&self, number: Checkpoint) -> Option<Pin> {
-        let cluster = &self.context.cluster;
-        let keep_every = cluster.folder.map_or(cluster.keep_every, |options| options.keep_every);
-        Pin::at_save(number, keep_every)
+        self.is_copy.then_some(Pin::ByHand).or(Pin::at_save(number, self.keep_every()))
     }
 
     /// Servers that nothing may be written to.

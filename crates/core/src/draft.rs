@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::at_most;
 use crate::image::{Blob, FileSpan, Root};
-use crate::provisional::{DraftSave, Edits, Save};
+use crate::provisional::{DraftSave, Edits, Save, Verdict};
 use crate::records::{File, KeptCheckpoint};
 use crate::{AttemptId, Call, Checkpoint, Epoch, FileName, MAX_FILE_SIZE, ObjectId};
 use crate::{RunId, SheafError, Status};
@@ -204,6 +204,17 @@ pub struct Revision {
     pub is_abandoned: bool,
     /// See [`DraftRecord::lineage`].
     pub lineage: Option<Lineage>,
+    /// See [`DraftRecord::base`].
+    pub base: DraftBase,
+}
+
+/// What a close has done.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Closed {
+    /// What it leaves to the end of its job.
+    pub verdict: Verdict,
+    /// The checkpoint that has its writes. If another member has committed that, its attempt may be unknown.
+    pub checkpoint: DraftBase,
 }
 
 /// How an open finds the other opens of its job.
@@ -325,9 +336,11 @@ impl DraftStart<'_> {
         let of_job = current.and(shared.draft.as_ref()).and_then(|record| record.lineage);
         let attempt = base.map(|base| base.attempt);
         let writer = self.job.filter(|job| job.writes);
+        let before = visible.or(unknown.as_ref()).or(base);
+        let begin_save = |job: JobDraft| DraftSave::begin(before, inherited.is_none(), job.id);
         let record = DraftRecord {
             base: DraftBase { number, attempt, closes: 0, is_deleted },
-            save: writer.map(|job| DraftSave::begin(inherited, job.id)).unwrap_or_default(),
+            save: writer.map(begin_save).unwrap_or_default(),
             committed: inherited.map_or(Checkpoint(0), |_| FIRST_REVISION),
             is_synced: false,
             is_abandoned: false,
@@ -349,7 +362,7 @@ impl DraftStart<'_> {
             return Err(base.refusal_as_deleted(self.real));
         }
         if is_another(base.awaited_job()) {
-            return Err(base.refusal_as_provisional(self.real));
+            return Err(base.refusal_as_in_doubt(self.real));
         }
         Ok(())
     }
@@ -436,6 +449,7 @@ impl File {
             is_committed: !record.must_commit(checkpoint.number),
             is_abandoned: record.is_abandoned,
             lineage: record.lineage,
+            base: record.base,
             checkpoint,
         })
     }
@@ -553,7 +567,7 @@ impl File {
         if let Some(record) = self.draft.as_mut().filter(is_news) {
             record.base = base;
             record.committed = revision;
-            record.save.is_uncommitted &= record.save.to_commit().as_deref() != save;
+            record.save.note_commit(save);
         }
     }
 

@@ -1,14 +1,17 @@
 //! Deleting a stored file, also before the job has a name.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
 
 use parking_lot::Mutex;
 use sheaf::Status;
 use sheaf::drafts::{FileName, JobDraft, Session};
+use sheaf_core::comm::Comm;
 
 use crate::endings::{self, Undecided};
 use crate::session::{existing_session, session};
-use crate::{Result, last_read, looks};
+use crate::{Result, going_back, last_read, looks};
 
 /// The files that this process has deleted while its job had no name, and under which name it has hidden each.
 static DELETED: Mutex<BTreeMap<FileName, Option<JobDraft>>> = Mutex::new(BTreeMap::new());
@@ -34,6 +37,9 @@ fn hide(name: &FileName, job: JobDraft) -> Result<()> {
     if hidden.as_ref().err().is_none_or(|error| error.status != Status::NotCommitted) {
         endings::remember(name, Undecided::Change(job.id));
     }
+    if hidden.as_ref().err().is_none_or(|error| error.status == Status::NotCommitted) {
+        going_back::note_deletion(Comm::ALONE, name);
+    }
     looks::take_down_if_removed(session, name);
     hidden
 }
@@ -54,6 +60,29 @@ pub fn remove(name: &FileName, job: u64) -> Result<()> {
         session.wait(session.store().remove_in(Session::job_draft(job, name, true), name))
     };
     removed.inspect(|()| looks::take_down(session, name))
+}
+
+/// Follows a program's `rmdir` of `dir` that has failed. If only deleted files are in the way, this removes them,
+/// and says so. Pinned checkpoints wait for the job's good end.
+pub fn clear_for_removal(dir: &Path) -> bool {
+    let clear = || {
+        let session = existing_session()?;
+        let store = session.store();
+        let mut deleted = BTreeMap::new();
+        for entry in fs::read_dir(dir.canonicalize().ok()?).ok()? {
+            let path = entry.ok()?.path().into_os_string().into_string().ok()?;
+            let suffixes = [".sheaf", ".sheaf.json", ""];
+            let file = suffixes.into_iter().find_map(|suffix| path.strip_suffix(suffix))?;
+            let name = session.wait(store.stored_name(&FileName::new(file).ok()?)).ok()?;
+            let deleter = session.wait(store.marked_newest(&name)).ok()??.deleter()?;
+            let record = session.wait(store.file(&name)).ok()?;
+            record.checkpoints.iter().all(|kept| kept.pin.is_none()).then_some(())?;
+            deleted.insert(name, deleter);
+        }
+        let remove = |(name, job)| endings::decide(&name, Undecided::Change(job)).ok();
+        deleted.into_iter().try_for_each(remove)
+    };
+    clear().is_some()
 }
 
 /// Tells the job's other processes what this one has read and deleted while the job had no name.

@@ -47,6 +47,16 @@ impl Version {
         (self.size, self.modified) == (other.size, other.modified)
     }
 
+    /// The same for all versions that [may be copies](Self::may_be_copy_of) of each other.
+    pub fn digest_of_copies(self) -> u64 {
+        Self { inode: 0, ..self }.digest()
+    }
+
+    /// When it was last changed.
+    pub fn time(self) -> (i64, i64) {
+        self.modified
+    }
+
     /// The same in every process.
     pub fn digest(self) -> u64 {
         xxh3_64(&encode(&self))
@@ -275,7 +285,8 @@ impl Entry {
 
     /// Whether the kernel knows of a descriptor that can write the file. A fault does not count as no.
     pub fn has_writers(&self) -> io::Result<bool> {
-        let ask = || self.open_as(OFlags::RDONLY | OFlags::NONBLOCK).and_then(has_writers);
+        let ask =
+            || self.open_as(OFlags::RDONLY | OFlags::NONBLOCK).and_then(|file| has_writers(&file));
         Ok(look(ask)? == Some(true))
     }
 

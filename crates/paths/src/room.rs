@@ -11,6 +11,8 @@ use crate::replaced;
 /// # Errors
 /// `StorageFull` if the file cannot fit twice.
 pub fn make(place: &Place, job: u64, needed: u64) -> io::Result<()> {
+    // A save makes several names, also after its open, and the kept versions may have used up a quota of files.
+    while place.lacks_inodes() && replaced::free_needed_room(place, 1) > 0 {}
     let own = Record::read(place, job)?.ids();
     let mut others = place.list_notes()?;
     others.retain(|listed| !own.contains(&listed.number) && listed.number != job);
@@ -27,11 +29,14 @@ pub fn make(place: &Place, job: u64, needed: u64) -> io::Result<()> {
     let wanted = if largest > needed { largest.saturating_mul(2) } else { needed };
     // What is freed from here on is added up, and not measured. Lustre gives room back late, and that
     // must not leave the file unprotected.
-    let mut room = place.room()?.saturating_add(replaced::remove_all(place));
+    let mut room = place.room()?;
     if room < wanted {
-        room += replaced::free_room(place);
+        room += replaced::remove_all(place);
     }
     let held: u64 = unsynced.iter().map(|(_, room)| room).sum();
+    if room < wanted {
+        room += replaced::free_needed_room(place, needed.saturating_sub(room + held));
+    }
     if room.saturating_add(held) < needed {
         return Err(io::Error::new(io::ErrorKind::StorageFull, "there is no room for it twice"));
     }

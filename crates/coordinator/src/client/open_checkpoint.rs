@@ -432,6 +432,15 @@ impl OpenCheckpoint {
         if let Some(folder) = held.client.context.folder().filter(|_| kept.is_provisional()) {
             kept.mark = folder.mark_of(&kept).await?.map(Box::new);
         }
+        if kept.is_in_doubt()
+            && held
+                .client
+                .marked_newest(&held.file)
+                .await?
+                .is_none_or(|it| it.attempt != kept.attempt)
+        {
+            return kept.check_settled_as_older(&held.file);
+        }
         kept.check_settled(&held.file)
     }
 

@@ -20,8 +20,10 @@ use crate::Context;
 pub enum Freed {
     /// All that this try was to free is free.
     All,
-    /// Other room has come, so a dead job's was not waited for.
+    /// Other room has come, so a dead job's was not waited for, or a deleted file's was not taken.
     PerhapsEnough,
+    /// A first try has found room that was about to be freed anyway, such as that of an expired checkpoint.
+    Garbage,
     /// The save cannot commit, for this reason, so a dead job's room was not waited for.
     InVain(SheafError),
 }
@@ -63,10 +65,9 @@ impl Context {
         revoked: &BTreeSet<Epoch>,
         is_first_try: bool,
     ) -> Result<Freed, SheafError> {
-        if self.frees_deleted_files.is_some() {
-            Box::pin(self.remove_all_deleted()).await.ok();
-        }
-        self.backend.make_room(self, attempt, revoked, is_first_try).await
+        let has_kept_versions = Box::pin(self.free_kept_versions(!is_first_try)).await;
+        let freed = self.backend.make_room(self, attempt, revoked, is_first_try).await?;
+        Ok(if has_kept_versions && is_first_try { Freed::PerhapsEnough } else { freed })
     }
 
     /// As [`Self::make_room`], on servers.
@@ -82,11 +83,12 @@ impl Context {
         }
         let mut state = ReclaimState::default();
         self.reclaim_round(&mut state, Scope::Cluster, Duration::ZERO).await?;
+        let has_found_garbage = state.has_found_garbage;
         let own = Scope::RevokedEpochs(attempt, revoked.clone());
         self.reclaim_round(&mut state, own, Duration::ZERO).await?;
         // Waiting may take a whole lease. The next try may do without a full server, and so comes first.
         if is_first_try {
-            return Ok(Freed::All);
+            return Ok(if has_found_garbage { Freed::Garbage } else { Freed::All });
         }
         tokio::select! {
             biased;

@@ -10,6 +10,11 @@ use crate::{Checkpoint, FileName, SheafError, Status};
 /// A message names at most so many checkpoints.
 const MOST_NAMED: usize = 4;
 
+/// What a record shows of a checkpoint.
+fn condition_of(kept: &KeptCheckpoint) -> Condition {
+    if kept.pin.is_some() { Condition::Pinned } else { Condition::Whole(kept.first_number()) }
+}
+
 impl File {
     /// Lets the checkpoints expire that the `new` one pushes out of a file that is to `keep` so many.
     pub(super) fn expire_under(&mut self, new: &KeptCheckpoint, keep: u32) {
@@ -19,24 +24,24 @@ impl File {
         };
         self.checkpoints.pop_if(is_replaced);
         let mut expiry = Expiry::new(keep, new);
-        let expires = |old: &&KeptCheckpoint| match old.pin {
-            Some(_) => expiry.expires(old.number, Condition::Pinned),
-            None => expiry.expires(old.number, Condition::Whole(old.first_number())),
-        };
+        let expires = |old: &&KeptCheckpoint| expiry.expires(old.number, condition_of(old));
         let expiring = self.checkpoints.iter().rev().filter(expires);
         let mut expiring = Vec::from_iter(expiring.map(|old| old.number));
         expiring.reverse();
         self.reclaim(&expiring);
     }
 
-    /// Lets those expire that a provisional close has kept, once that is settled. Unless the file has a number
-    /// of its own, it keeps that `of_cluster`.
-    pub fn expire_surplus(&mut self, of_cluster: u32) {
-        let keep = self.settle_keep(None, of_cluster);
-        if let Some(newest) = self.checkpoints.pop() {
-            self.expire_under(&newest, keep);
-            self.checkpoints.push(newest);
-        }
+    /// The checkpoints that may yield their room under the `newest`, which has its mark. Unless the file has a
+    /// number of its own, it keeps that `of_cluster`.
+    pub fn spare_under(&self, newest: &KeptCheckpoint, of_cluster: u32) -> Vec<Checkpoint> {
+        let is_deleted = newest.deleter().is_some();
+        let keep = if is_deleted { 1 } else { self.clone().settle_keep(None, of_cluster) };
+        let mut expiry = Expiry::new(keep, newest);
+        let older = self.checkpoints.iter().rev().filter(|old| old.number < newest.number);
+        let surplus = older.filter(|old| expiry.expires(old.number, condition_of(old)));
+        // A save decides on the others, since it looks at whether those that stay are whole.
+        let earlier = newest.save.as_ref().map(|save| save.earlier).unwrap_or_default();
+        surplus.map(|old| old.number).filter(|old| is_deleted || earlier.has(*old)).collect()
     }
 
     /// Drops the checkpoints of these `numbers`, which rise. They then count as expired.
@@ -76,6 +81,14 @@ impl File {
             "{name} cannot go back to checkpoint {number}, since {pinned} is pinned by hand. Nothing \
              was removed. To give {pinned} up, run `sheaf unpin {name} {pinned}` first"
         )))
+    }
+
+    /// Whether a checkpoint has been pinned by hand since this record was `seen`.
+    pub(super) fn is_pinned_since(&self, seen: &Self) -> bool {
+        let mut pinned = self.checkpoints.iter().filter(|kept| kept.pin == Some(Pin::ByHand));
+        pinned.any(|kept| {
+            seen.checkpoints.iter().any(|it| it.attempt == kept.attempt && it.pin.is_none())
+        })
     }
 
     /// Tells its checkpoint `number`, which may be damaged, from any later one of that number.
@@ -190,6 +203,14 @@ mod tests {
 
     fn identity(file: &File, number: u64) -> Result<Identity, Status> {
         file.identity_of(&file_name(), Checkpoint(number)).map_err(|error| error.status)
+    }
+
+    #[test]
+    fn a_removal_of_the_whole_file_stops_at_a_pin_that_it_has_not_seen() {
+        let (seen, mut file) = (ten_saves(), ten_saves());
+        file.set_pin(&file_name(), identity(&seen, 80).unwrap(), Some(Pin::ByHand)).unwrap();
+        assert_eq!(file.remove(&file_name(), None, &seen).unwrap_err().status, Status::Conflict);
+        file.remove(&file_name(), None, &file.clone()).unwrap();
     }
 
     #[test]

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::FutureExt;
-use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage, Writers};
+use sheaf_core::draft::{
+    Closed, DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage, Writers,
+};
 use sheaf_core::image::{Manifest, Part, Root};
 use sheaf_core::numbers::is_out_of_service;
 use sheaf_core::provisional::{DraftSave, Edits, Mark};
@@ -57,15 +59,15 @@ async fn commit_revision(
         let number = next_number(base.number, file)?;
         let report = Report { checkpoint: number, ..owner.report.clone() };
         let replaces = replaced_by_close(context, base, save);
-        let pin = owner.pin_at_save(number);
-        let new = KeptCheckpoint {
+        let mut new = KeptCheckpoint {
             number,
             replaces,
             save: save.to_commit(),
-            pin,
+            pin: owner.pin_at_save(number),
             report: Box::new(report.clone()),
             ..new.clone()
         };
+        new.prepare_commit(keep, owner.keep_every());
         record.commit(file, base.attempt, new, keep, File::stored_size).map(|()| report)
     };
     let ledger = context.ledger.counting_on(&owner.confirmers);
@@ -186,11 +188,11 @@ impl Drafts for OnServers {
         file: &FileName,
         draft: RunId,
         edits: Option<&Edits>,
-    ) -> Result<u64, SheafError> {
+    ) -> Result<Closed, SheafError> {
         let context = owner.context;
         let (revision, save) = context.ledger.hold_draft(owner.id, file, draft, edits).await?;
         if revision.is_committed {
-            return Ok(save.provisional_closes());
+            return Ok(Closed { verdict: save.verdict(), checkpoint: revision.base });
         }
         let lease = owner.lease();
         owner.report.file_size = revision.checkpoint.size;
@@ -208,10 +210,15 @@ impl Drafts for OnServers {
                 outcome => break outcome?,
             }
         };
-        if report.checkpoint > Checkpoint(0) {
+        let (number, attempt) = if report.checkpoint > Checkpoint(0) {
             events::committed(owner.id, file, &report);
-        }
-        Ok(save.provisional_closes())
+            (report.checkpoint, Some(owner.id))
+        } else {
+            // Another member has committed these writes meanwhile.
+            (Checkpoint(revision.base.number.0.saturating_add(1)), None)
+        };
+        let checkpoint = DraftBase { number, attempt, ..DraftBase::default() };
+        Ok(Closed { verdict: save.verdict(), checkpoint })
     }
 
     async fn marked_newest(
