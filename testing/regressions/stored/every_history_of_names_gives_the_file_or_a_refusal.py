@@ -9,7 +9,8 @@ import re
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from rotating import HERE, PROGRAM, SCRATCH, Chain, Cluster, compiled, layer, require, verdict
+from rotating import PROGRAM, Chain
+from steps import HERE, SCRATCH, Cluster, compiled, layer, require, verdict
 
 FORTRAN = compiled(HERE / "reads_old.f90", "-w", cc="mpif90.mpich")
 # A launcher may drop the last words of a job that is killed.
