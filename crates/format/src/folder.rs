@@ -85,7 +85,9 @@ impl Stored for Description {
 
     fn least_version(&self) -> u8 {
         let for_root = version_with([&self.checkpoint.root]);
-        if self.checkpoint.pin.is_some() { for_root.max(VERSION_WITH_PINS) } else { for_root }
+        // A reader from before pins would let a copy expire, and would take a provisional close for whole.
+        let needs_pins = self.checkpoint.pin.is_some() || self.place.is_some();
+        if needs_pins { for_root.max(VERSION_WITH_PINS) } else { for_root }
     }
 
     fn to_schema(&self) -> DescriptionSchema {

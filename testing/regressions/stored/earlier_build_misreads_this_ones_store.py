@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Row 182: what a version cannot read, it refuses and leaves as it is. The build that BUILD_0_2 names shares a folder with this one. It must not
-export a provisional mix, let a checkpoint expire that was copied in, or call a whole checkpoint damaged. CONTROL=1 uses this build for both."""
+export a provisional mix, let a checkpoint expire that was copied in, or read a fill value as zeros. Its wording is its own. CONTROL=1 uses this build for both."""
 import os
 import shutil
 
@@ -25,8 +25,11 @@ if gone := [number for number in (1, 2, 3) if not (archive.dir / f"f.sheaf/{numb
 
 folder = Folder()
 run(client(HERE.parent / "interfaces/two_maps.c"), 100, 0, **folder.env)
-done = attempt(earlier, "verify", "f", **folder.env)
-if done.returncode and "damaged" in done.stdout + done.stderr:
+require(folder.sheaf("export", "f", SCRATCH / "right").returncode == 0, "this build does not export that checkpoint")
+done = attempt(earlier, "export", "f", SCRATCH / "out", **folder.env)
+if done.returncode == 0 and (SCRATCH / "out").read_bytes() != (SCRATCH / "right").read_bytes():
+    wrong.append("it exports other bytes of a checkpoint with a fill value")
+if done.returncode and "upgrade Sheaf" not in done.stderr:
     wrong.append(f"of a whole checkpoint with a fill value it says: {done.stderr.strip()}")
 require(folder.sheaf("verify", "f").returncode == 0, "this build does not pass that checkpoint")
 verdict(not wrong, "; ".join(wrong) or "the other build refuses, or is right")

@@ -157,8 +157,9 @@ impl Golden {
         let mut description = samples::description();
         description.place = Some(Place { home: dir(7), dir: dir(u64::MAX) });
         description.pinned_before = Numbers::of([3, 6, 9, 10].map(Checkpoint));
-        assert_eq!(description.encode()[2], 1);
-        self.check("description-placed", description.clone());
+        self.check_decoding("description-placed", description.clone());
+        assert_eq!(description.encode()[2], 3);
+        self.check("description-placed-3", description.clone());
         description.checkpoint.pin = Some(Pin::ByHand);
         assert_eq!(description.encode()[2], 3);
         self.check("description-pinned", description);
