@@ -9,6 +9,7 @@ use sheaf_local::{ClusterShape, NodeRanks, Role};
 
 use crate::c_program::link;
 use crate::image::{Image, Layout, dealt, piece, scattered};
+use crate::resuming::rot_at;
 use crate::rig::*;
 
 /// One more than are read by ranges.
@@ -84,6 +85,19 @@ fn each_segment_is_read_by_the_node_that_wants_most_of_it() {
     // A busy machine may have a task raced.
     let report = restart(&rig, &image, &readers, ONCE + SIZE / 8);
     assert!(report.traffic.exchange <= report.bytes / 3, "{report:?}");
+}
+
+#[test]
+fn rot_between_the_wanted_bytes_fails_no_restart() {
+    let rig = folder();
+    let image = gather(&rig, &dealt(SIZE, WRITERS, RECORD));
+    rot_at(&rig, &image, 62 * MIB);
+    for record in [1000, 40] {
+        let mut columns = dealt(SIZE, READERS, record);
+        let is_wanted = |it: &sheaf::Piece| !(60 * MIB..64 * MIB).contains(&it.offset);
+        columns.iter_mut().for_each(|pieces| pieces.retain(is_wanted));
+        restart(&rig, &image, &columns, 2 * SIZE);
+    }
 }
 
 #[test]

@@ -1,10 +1,12 @@
 //! A job looks after its own restart: resuming, listing, going back and pinning.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::PathBuf;
 
-use sheaf::{Checkpoint, Job, SheafError, Status};
+use sheaf::{Checkpoint, Job, Piece, SheafError, Status};
 use sheaf_core::AttemptId;
+use sheaf_core::folder::Format;
 use sheaf_local::ClusterShape;
 
 use crate::c_program::rig_with;
@@ -103,6 +105,94 @@ pub fn a_job_passes_over_damage_and_its_first_save_sets_that_aside() {
     }
     assert_eq!(rig.job(RANKS, |job, rank| resume(job, rank, &image)), vec![Ok(60); RANKS]);
     assert_eq!(set_aside(&rig), 2);
+}
+
+/// The file in a folder that has the byte of `image` at this `offset`, and where it has that.
+fn stored_at(rig: &Rig, image: &Image, offset: u64) -> (PathBuf, u64) {
+    let bytes = &image.bytes[offset as usize..][..32];
+    let within = |path: PathBuf| {
+        let stored = std::fs::read(&path).ok()?;
+        Some((path, stored.windows(bytes.len()).position(|it| it == bytes)? as u64))
+    };
+    files_under(&rig.store().join("f.sheaf")).into_iter().find_map(within).unwrap()
+}
+
+/// Spoils the byte of `image` at this `offset`, in a folder.
+pub fn rot_at(rig: &Rig, image: &Image, offset: u64) {
+    let (path, position) = stored_at(rig, image, offset);
+    std::fs::set_permissions(&path, PermissionsExt::from_mode(0o644)).unwrap();
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    let modified = file.metadata().unwrap().modified().unwrap();
+    file.write_all_at(&[!image.bytes[offset as usize]], position).unwrap();
+    file.set_modified(modified).unwrap();
+}
+
+/// Resumes these `pieces` in a job of one rank, which then does `more`.
+fn resume_pieces(rig: &Rig, pieces: &[Piece], more: impl Fn(&mut Job) + Sync) -> u64 {
+    agreed(rig.job(1, |job, _| {
+        let number = job.resume_pieces("f", pieces, &mut vec![0; total(pieces)]).unwrap();
+        more(job);
+        number.0
+    }))
+}
+
+#[test]
+fn damage_counts_only_in_the_bytes_that_a_job_asks_for() {
+    in_both_formats(|format| {
+        let rig = Rig::folder_keeping(format, 2);
+        rig.save_whole("f", 1, SIZE);
+        let image = rig.save_whole("f", 2, SIZE);
+        rot_at(&rig, &image, 200_000);
+        let around = [piece(0, 100_000), piece(300_000, 1000)];
+        agreed(rig.job(1, |job, _| image.check(job, "f", None, &around))).unwrap();
+        assert_eq!(resume_pieces(&rig, &around, |_| ()), 2);
+        assert_eq!(resume_pieces(&rig, &[piece(0, 300_000)], |_| ()), 1);
+    });
+}
+
+#[test]
+fn a_missing_file_counts_only_if_a_job_asks_for_its_bytes() {
+    let rig = Rig::folder_keeping(Format::Segments, 2);
+    let first = rig.save_whole("f", 1, SIZE);
+    rig.job(RANKS, |job, rank| save_a_little(job, rank, 20, SIZE).unwrap());
+    std::fs::remove_file(stored_at(&rig, &after_a_little(&first, 20), 200_000).0).unwrap();
+    assert_eq!(resume_pieces(&rig, &[piece(0, 100_000)], |_| ()), 20);
+    assert_eq!(resume_pieces(&rig, &[piece(0, 300_000)], |_| ()), 1);
+}
+
+#[test]
+fn a_flat_file_is_saved_again_although_the_loaded_checkpoint_has_rot_elsewhere() {
+    let rig = Rig::folder_keeping(Format::Flat, 3);
+    let (first, second) = (rig.save_whole("f", 1, SIZE), rig.save_whole("f", 2, SIZE));
+    rot_at(&rig, &first, SIZE - 100);
+    rot_at(&rig, &second, 100);
+    let all = vec![vec![piece(0, SIZE)]];
+    let save = |job: &mut Job| _ = write(job, "f", 3, SIZE, &all[0]).unwrap();
+    assert_eq!(resume_pieces(&rig, &[piece(0, 1000)], save), 1);
+    same_bytes(&std::fs::read(rig.store().join("f")).unwrap(), &first.updated(3, SIZE, &all).bytes);
+    assert_eq!(set_aside(&rig), 1);
+}
+
+#[test]
+fn a_flat_file_whose_checkpoint_has_lost_its_name_for_it_is_set_aside_too() {
+    let rig = Rig::folder_keeping(Format::Flat, 2);
+    rig.save_whole("f", 1, SIZE);
+    let second = rig.save_whole("f", 2, SIZE);
+    std::fs::remove_file(stored_at(&rig, &second, 0).0).unwrap();
+    let save = |job: &mut Job| save_a_little(job, 0, 3, SIZE).unwrap();
+    assert_eq!(resume_pieces(&rig, &[piece(0, SIZE)], save), 1);
+    assert!(stored_at(&rig, &second, 0).0.starts_with(rig.store().join("f.sheaf/set-aside")));
+}
+
+#[test]
+fn a_misplaced_later_checkpoint_is_refused_past_damage_too() {
+    let rig = Rig::folder_keeping(Format::Segments, 3);
+    let first = rig.save_whole("f", 1, SIZE);
+    (2..=3).for_each(|number| _ = rig.save_whole("f", number, SIZE));
+    shell(&rig, "mv store/f.sheaf/3 store/3 && rm store/f.sheaf/2/description");
+    let resumed = agreed(rig.job(RANKS, |job, rank| resume(job, rank, &first)));
+    // INVALID would say that no memory has been touched.
+    mentions(&refused(resumed, Status::Corrupt), &["seems to hold a checkpoint of f"]);
 }
 
 #[test]

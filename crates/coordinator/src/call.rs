@@ -336,7 +336,12 @@ impl<'a> RunningCall<'a> {
         if number.is_none() && found.as_ref().is_err_and(|it| it.status == Status::NotCommitted) {
             self.known_files.forget(file);
         }
-        Ok(Hold::new(&self.attempt, file, found?))
+        let found = found?;
+        // Opening has judged the newest.
+        if number.is_some() {
+            self.attempt.retrying(|| self.attempt.context.judge(file, &found)).await?;
+        }
+        Ok(Hold::new(&self.attempt, file, found))
     }
 
     /// Gives the checkpoint's arrays, if the call is one that asks for those.

@@ -7,13 +7,15 @@
 
 use std::collections::BTreeMap;
 
-use sheaf_core::records::KeptCheckpoint;
+use sheaf_core::records::{Identity, KeptCheckpoint};
 use sheaf_core::{AttemptId, Checkpoint, FileName, Report, SheafError, Status};
 
 /// A number can be used again after going back. An attempt never is.
 struct KnownCheckpoint {
     number: Checkpoint,
     saved_by: Option<AttemptId>,
+    /// Only a checkpoint above this can have followed it. The job has passed over those between the two.
+    last_passed_over: Checkpoint,
 }
 
 /// The checkpoint of each file that the job last saved or read. No file is forgotten for lack of room.
@@ -23,15 +25,24 @@ pub struct KnownFiles(BTreeMap<FileName, KnownCheckpoint>);
 impl KnownFiles {
     /// Notes the checkpoint that a call has saved or read, by the call's `report`.
     pub fn note(&mut self, file: &FileName, report: &Report) {
+        self.note_past(file, (report.checkpoint, report.saved_by), report.checkpoint);
+    }
+
+    /// Notes the checkpoint that the job carries on from, although the file has had others up to `last_passed_over`.
+    pub fn note_past(
+        &mut self,
+        file: &FileName,
+        (number, saved_by): Identity,
+        last_passed_over: Checkpoint,
+    ) {
         // A draft is lost with its own record.
         if file.draft_owner().is_none() {
-            let known = KnownCheckpoint { number: report.checkpoint, saved_by: report.saved_by };
-            self.0.insert(file.clone(), known);
+            self.0.insert(file.clone(), KnownCheckpoint { number, saved_by, last_passed_over });
         }
     }
 
     /// Lets the job's next save of `file` inherit from whatever is newest then. Call this when the job
-    /// itself has gone back, or has been told that the file has no checkpoint.
+    /// has been told that the file has no checkpoint.
     pub fn forget(&mut self, file: &FileName) {
         self.0.remove(file);
     }
@@ -43,7 +54,7 @@ impl KnownFiles {
     pub fn check(&self, file: &FileName, base: Option<&KeptCheckpoint>) -> Result<(), SheafError> {
         let Some(known) = self.0.get(file) else { return Ok(()) };
         let now = match base {
-            Some(base) if base.number > known.number => return Ok(()),
+            Some(base) if base.number > known.last_passed_over => return Ok(()),
             Some(base) if Some(base.attempt) == known.saved_by => return Ok(()),
             Some(base) if base.number == known.number => "another one has that number".to_owned(),
             Some(base) => format!("its newest is {}", base.number),
@@ -97,6 +108,14 @@ mod tests {
         assert!(may_inherit(&known, Some(checkpoint(5, &[]))));
         known.forget(&file_name());
         assert!(may_inherit(&known, None));
+    }
+
+    #[test]
+    fn a_checkpoint_that_was_passed_over_is_no_base() {
+        let mut known = KnownFiles::default();
+        known.note_past(&file_name(), (Checkpoint(20), report_of(20).saved_by), Checkpoint(30));
+        let allowed = [10, 20, 30, 31].map(|base| may_inherit(&known, Some(checkpoint(base, &[]))));
+        assert_eq!(allowed, [false, true, false, true]);
     }
 
     #[test]

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use sheaf_core::expiry::Pin;
-use sheaf_core::records::File;
+use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::summary::Request;
 use sheaf_core::{Checkpoint, FileName, Report, SheafError, Status};
 use sheaf_fs::within_from;
@@ -85,7 +85,7 @@ impl Attempt<'_> {
             Request::ListToResume => {
                 let record = backend.file(context, file).await?;
                 let report = report_of(&record);
-                passed_over.listed = own_part(record);
+                passed_over.listed = record;
                 return Ok(report);
             }
             Request::Resumed { has_read } => {
@@ -98,7 +98,11 @@ impl Attempt<'_> {
             Request::PassedOverAllAfter(number) => {
                 let seen = std::mem::take(&mut passed_over.listed);
                 passed_over.until_saved.remove(file);
-                known_files.forget(file);
+                let resumed = seen.begin(file, Purpose::Load(Some(number)))?.remove(0);
+                // The job has asked for it by its number, but has not chosen it.
+                self.refuse_stale(file, &resumed).await?;
+                known_files.note_past(file, (number, Some(resumed.attempt)), seen.highest_number());
+                let seen = own_part(seen);
                 if seen.highest_number() > number {
                     passed_over.until_saved.insert(file.clone(), (number, seen));
                 }
@@ -114,6 +118,16 @@ impl Attempt<'_> {
             Request::Unpin(number) => backend.set_pin(context, file, number, None).await?,
         }
         Ok(Report::default())
+    }
+
+    /// Fails if a later checkpoint than `chosen` is only misplaced in its folder.
+    async fn refuse_stale(
+        &self,
+        file: &FileName,
+        chosen: &KeptCheckpoint,
+    ) -> Result<(), SheafError> {
+        let Some(folder) = self.context.folder() else { return Ok(()) };
+        self.retrying(|| folder.refuse_stale(file, chosen)).await
     }
 
     async fn go_back(&self, file: &FileName, number: Checkpoint) -> Result<(), SheafError> {

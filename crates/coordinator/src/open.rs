@@ -10,6 +10,23 @@ use sheaf_net::Step;
 use crate::attempt::Attempt;
 use crate::context::Context;
 
+impl Context {
+    /// Fails unless a reader may have the checkpoint of `file` that it has `opened`, however it has come by that.
+    pub(crate) async fn judge(
+        &self,
+        file: &FileName,
+        opened: &KeptCheckpoint,
+    ) -> Result<(), SheafError> {
+        if file.draft_owner().is_some() || !opened.is_provisional() {
+            return Ok(());
+        }
+        // On servers the mark is part of the record.
+        let Some(folder) = self.folder() else { return opened.check_settled(file) };
+        let mark = folder.mark_of(opened).await?.map(Box::new);
+        KeptCheckpoint { mark, ..opened.clone() }.check_settled(file)
+    }
+}
+
 impl Attempt<'_> {
     /// Opens the attempt, and gives the checkpoints that it holds.
     pub async fn open(
@@ -18,8 +35,10 @@ impl Attempt<'_> {
         purpose: Purpose,
     ) -> Result<Vec<KeptCheckpoint>, SheafError> {
         let holds = self.context.backend.open(self, file, purpose).await?;
-        if purpose == Purpose::Load(None) && file.draft_owner().is_none() {
-            holds.iter().try_for_each(|newest| newest.check_settled(file))?;
+        if purpose == Purpose::Load(None) {
+            for newest in &holds {
+                self.retrying(|| self.context.judge(file, newest)).await?;
+            }
         }
         self.source = holds.last().map(|held| held.root.dir.clone()).unwrap_or_default();
         self.context.host.step(Step::Opened).await;

@@ -26,6 +26,15 @@ pub struct Checkpoints {
     pub(super) dir: String,
 }
 
+/// Which of a checkpoint's files a reader needs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Needs {
+    /// It may read any byte, much later.
+    AllFiles,
+    /// It is one load, which must not fail for a file that has none of its bytes.
+    WhatItReads,
+}
+
 /// What a search of the whole folder has found.
 #[derive(Default)]
 pub struct FileNames {
@@ -177,6 +186,11 @@ impl Checkpoints {
         format!("{}/{number}", self.dir)
     }
 
+    /// Whether it lies in `SHEAF_FROM`.
+    pub fn is_elsewhere(&self) -> bool {
+        within_from(&self.dir).is_some()
+    }
+
     /// The numbers that have a directory, the oldest first.
     pub(super) async fn numbers(&self) -> Result<Vec<Checkpoint>, SheafError> {
         Ok(numbers_in(&self.folder.list(&self.dir).await?))
@@ -242,6 +256,11 @@ impl Checkpoints {
 
     /// The directory that has the highest number, if there is any.
     pub async fn newest(&self) -> Result<Option<Found>, SheafError> {
+        self.newest_among(|| self.numbers_up_to_newest(), |number| self.get(number)).await
+    }
+
+    /// As [`Self::newest`], for the base of a save. One listing will do, since its commit looks again in its turn.
+    pub async fn newest_as_base(&self) -> Result<Option<Found>, SheafError> {
         self.newest_by(|number| self.get(number)).await
     }
 
@@ -264,15 +283,28 @@ impl Checkpoints {
         self.folder.unless_stuck(path, patience, look).await
     }
 
+    /// The highest in one listing. That is only for a change, whose turn keeps all others out.
     pub(super) async fn newest_by<F: Future<Output = Result<Option<Found>, SheafError>>>(
         &self,
         get: impl Fn(Checkpoint) -> F,
     ) -> Result<Option<Found>, SheafError> {
+        self.newest_among(|| self.numbers(), get).await
+    }
+
+    pub(super) async fn newest_among<L, F>(
+        &self,
+        list: impl Fn() -> L,
+        get: impl Fn(Checkpoint) -> F,
+    ) -> Result<Option<Found>, SheafError>
+    where
+        L: Future<Output = Result<Vec<Checkpoint>, SheafError>>,
+        F: Future<Output = Result<Option<Found>, SheafError>>,
+    {
         // One that has gone since the listing has expired under a newer one, or has been removed.
         // Each further round therefore needs another process to have got on.
         let mut gone = None;
         loop {
-            let numbers = self.numbers().await?;
+            let numbers = list().await?;
             self.remember_only(&numbers);
             let Some(&number) = numbers.last() else { return Ok(None) };
             if let Some(found) = get(number).await? {
@@ -348,14 +380,25 @@ impl Checkpoints {
 
     /// The checkpoint that has this `number`, or else the newest. It has all its files.
     pub async fn open(&self, number: Option<Checkpoint>) -> Result<KeptCheckpoint, SheafError> {
+        self.open_for(number, Needs::AllFiles).await
+    }
+
+    /// As [`Self::open`], for a reader that has these `needs`.
+    pub async fn open_for(
+        &self,
+        number: Option<Checkpoint>,
+        needs: Needs,
+    ) -> Result<KeptCheckpoint, SheafError> {
         loop {
             let found = self.find(number).await?;
             let whole = async {
                 let Description { checkpoint, objects, .. } = found.description.clone()?;
-                // A read finds out for itself whether a file has been cut short.
-                let objects = objects.into_keys().collect();
-                let checked = self.folder.check_objects(&checkpoint.root.dir, &objects).await;
-                checked.map(|()| checkpoint)
+                if needs == Needs::AllFiles {
+                    // A read finds out for itself whether a file has been cut short.
+                    let objects = objects.into_keys().collect();
+                    self.folder.check_objects(&checkpoint.root.dir, &objects).await?;
+                }
+                Ok(checkpoint)
             };
             match whole.await {
                 Ok(checkpoint) => {

@@ -88,8 +88,8 @@ impl Save {
         }
         let mut renamed = committed.clone();
         renamed.root.dir = checkpoints.dir_of(committed.number);
-        let caught_up =
-            folder.catch_up(&checkpoints.file, &renamed).await.then_some(committed.attempt);
+        let caught_up = folder.catch_up_for_success(&checkpoints.file, &renamed).await;
+        let caught_up = caught_up.then_some(committed.attempt);
         // That has ended the turn in which the old checkpoints were to expire.
         if let Err(why) =
             folder.expire_overdue_after(&checkpoints.file, self.options, caught_up).await

@@ -80,9 +80,14 @@ impl Change {
         for image in images {
             // A colleague's cannot be copied through its checksums.
             if self.close_image(image, None).await != Ok(true) {
-                self.folder.files.close_dir(&self.checkpoints.set_aside_dir()).await.ok();
+                self.close_set_aside().await;
             }
         }
+    }
+
+    /// Closes all that is set aside, for the sake of an image that cannot be closed by itself.
+    pub(super) async fn close_set_aside(&self) {
+        self.folder.files.close_dir(&self.checkpoints.set_aside_dir()).await.ok();
     }
 
     async fn replace_with_closed_copy(

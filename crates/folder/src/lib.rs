@@ -5,7 +5,7 @@
 //!
 //! | to learn how | read |
 //! | --- | --- |
-//! | checkpoints are found, without writing | [`checkpoints`], [`misplaced`], [`unsynced`] |
+//! | checkpoints are found, without writing | [`checkpoints`], [`newest`], [`misplaced`], [`unsynced`] |
 //! | a checkpoint is built, and committed by one rename | [`save`] |
 //! | what it inherits is checked | [`inherited`], [`read_through`] |
 //! | old ones expire, and one that is in doubt does not count towards `keep` | [`expiry`], [`doubt`] |
@@ -60,6 +60,7 @@ mod marks;
 mod messages;
 mod misplaced;
 mod naming;
+mod newest;
 mod objects;
 mod outlines;
 mod overdue;
@@ -108,7 +109,7 @@ pub use self::arrays::write_array_list;
 pub use self::arrays_reader::{
     is_incomplete_array_list, read_array_list, refuse_unknown_list_keys, unedited_array_list,
 };
-pub use self::checkpoints::Checkpoints;
+pub use self::checkpoints::{Checkpoints, Needs};
 pub use self::doubt::warn_of_unnoted_rot;
 pub use self::draft::StoredDraft;
 pub use self::draft_place::DraftUse;

@@ -4,9 +4,10 @@
 //! removed, so a holder that has lost its turn moves nothing. Whoever ends the turn moves them on, or else
 //! puts them back. Their new name is `NUMBER@RANDOM-after-RESUMED`.
 
-use sheaf_core::folder::{SET_ASIDE, parse_checkpoint};
+use sheaf_core::folder::{SET_ASIDE, Stamp, parse_checkpoint};
 use sheaf_core::records::File;
 use sheaf_core::{Checkpoint, FileName, SheafError, Status};
+use sheaf_fs::parent_dir;
 
 use super::change::Change;
 use super::{Checkpoints, Folder};
@@ -105,14 +106,44 @@ impl Change {
     /// Lets this change replace the flat file if that is the image of a checkpoint above `number`, however
     /// damaged. Its bytes are set aside with that checkpoint, and are never freed if they were edited.
     pub(super) async fn vet_image_above(&self, number: Checkpoint) -> Result<(), SheafError> {
-        let Some(target) = self.target_stamp().await? else { return Ok(()) };
+        self.relink_image_above(number).await?;
+        if let Some((_, target)) = self.target_as_image_above(number).await? {
+            *self.vetted.lock() = Some(target);
+        }
+        Ok(())
+    }
+
+    /// The checkpoint above `number` whose image the flat file is, in whatever state, and that file's stamp.
+    pub(super) async fn target_as_image_above(
+        &self,
+        number: Checkpoint,
+    ) -> Result<Option<(Checkpoint, Stamp)>, SheafError> {
+        let Some(target) = self.target_stamp().await? else { return Ok(None) };
         for later in self.checkpoints.numbers().await?.into_iter().filter(|it| *it > number) {
             for image in self.folder.images_in(&self.checkpoints.dir_of(later)).await? {
                 if self.folder.stamp(&image).await?.is_some_and(|it| it.is_same_file(target)) {
-                    *self.vetted.lock() = Some(target);
+                    return Ok(Some((later, target)));
                 }
             }
         }
-        Ok(())
+        Ok(None)
+    }
+
+    /// If the newest checkpoint has lost only its name for the flat file, this gives that back. The file is
+    /// about to be replaced, and has the only copy of those bytes.
+    async fn relink_image_above(&self, number: Checkpoint) -> Result<(), SheafError> {
+        let newest = self.checkpoints.newest_as_base().await?.map(|found| found.identity());
+        let Some((newest, Some(attempt))) = newest.filter(|(newest, _)| *newest > number) else {
+            return Ok(());
+        };
+        let Some(target) = self.target_stamp().await? else { return Ok(()) };
+        let (folder, image) = (&self.folder, self.image_of(newest, attempt));
+        if !self.mark_on(self.target()).await?.is_image_of(target, attempt)
+            || folder.exists(&image).await?
+        {
+            return Ok(());
+        }
+        folder.files.link(self.target(), &image).await.map_err(folder.cannot("write", &image))?;
+        folder.sync_dir(parent_dir(&image)).await
     }
 }

@@ -7,6 +7,7 @@
 use std::future::ready;
 use std::io::ErrorKind;
 use std::num::NonZero;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::OptionFuture;
 use sheaf_core::folder::{
@@ -15,7 +16,7 @@ use sheaf_core::folder::{
 };
 use sheaf_core::records::{File, Identity, KeptCheckpoint, changed_during_removal};
 use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
-use sheaf_net::Step;
+use sheaf_net::{Backoff, Step};
 
 use super::Folder;
 use super::afresh::TRIES_AGAINST_TIDYING;
@@ -125,6 +126,15 @@ impl Folder {
         })
     }
 
+    /// As [`Self::catch_up`], for the save of `newest`, which is about to succeed.
+    pub(super) async fn catch_up_for_success(
+        &self,
+        file: &FileName,
+        newest: &KeptCheckpoint,
+    ) -> bool {
+        self.keep_catching_up(file, newest.number, newest.attempt).await
+    }
+
     /// Passes on the `verdict` that somebody other than its coordinator has found for the save `id`. A
     /// staged image that was deleted looks as if it had been renamed, so a success needs a look at `file`.
     pub(super) async fn with_flat_file(
@@ -133,14 +143,38 @@ impl Folder {
         id: AttemptId,
         verdict: Verdict,
     ) -> Verdict {
-        let Verdict::Decided(Ok(report)) = &verdict else { return verdict };
-        // Whoever has deleted the image may still be at it.
-        for _ in 0..TRIES_AGAINST_TIDYING {
-            if Box::pin(self.try_catch_up(file, report.checkpoint, id)).await == Ok(false) {
-                break;
-            }
+        if let Verdict::Decided(Ok(report)) = &verdict {
+            self.keep_catching_up(file, report.checkpoint, id).await;
         }
         verdict
+    }
+
+    /// Repeats [`Self::try_catch_up`], since whoever has deleted the staged image may still be at it.
+    async fn keep_catching_up(
+        &self,
+        file: &FileName,
+        number: Checkpoint,
+        attempt: AttemptId,
+    ) -> bool {
+        let deadline = self.host.now() + timeouts::FOLDER_LASTING_ERROR;
+        let mut backoff = Backoff::up_to(timeouts::FOLDER_RETRY_PAUSE);
+        let mut tries = 0;
+        loop {
+            tries += 1;
+            let may_try_again = tries < TRIES_AGAINST_TIDYING || self.host.now() < deadline;
+            match Box::pin(self.try_catch_up(file, number, attempt)).await {
+                Ok(was_behind) => return was_behind,
+                Err(why) if why.status == Status::Unavailable && may_try_again => {
+                    backoff.wait(&self.host).await;
+                }
+                Err(why) => {
+                    tracing::warn!(
+                        "{file} may be older than checkpoint {number} until its next save: {why}"
+                    );
+                    return false;
+                }
+            }
+        }
     }
 
     /// Says whether `file` was behind the checkpoint that `attempt` has saved as `number`.
@@ -320,14 +354,21 @@ impl Change {
         if self.fate == Fate::SetAside {
             self.prepare_to_set_aside().await?;
         }
+        let mut keeps_target = false;
         if format == Format::Flat {
             if self.fate == Fate::SetAside {
                 self.vet_image_above(number).await?;
             }
             if !self.owns_target().await? {
-                return Err(self.foreign_target());
+                return Err(self.target_in_the_way(number).await?);
             }
-            self.stage_checkpoint(kept).await?;
+            match self.stage_checkpoint(kept).await {
+                // The job has not needed those bytes. Its save will replace the file, which stays until then.
+                Err(why) if why.status == Status::Corrupt && self.fate == Fate::SetAside => {
+                    keeps_target = true;
+                }
+                staged => staged?,
+            }
         } else if is_flat && matches!(self.own_target().await?, Some(Some(_))) {
             return Err(self.has_no_image(number));
         } else if self.fate == Fate::Deleted {
@@ -344,13 +385,16 @@ impl Change {
             self.note_keep(policy.keep).await?;
         }
         let dated = self.target_stamp().await?.map(|file| file.modified);
-        if format == Format::Flat && !self.publish(number, kept.attempt, Commit::Own).await? {
+        let publishes = format == Format::Flat && !keeps_target;
+        if publishes && !self.publish(number, kept.attempt, Commit::Own).await? {
             return Err(self.foreign_target());
         }
         let mut newer = self.checkpoints.numbers().await?;
         newer.retain(|it| *it > number);
         // This comes first, since another try would find nothing left to remove, and mark nothing.
-        if is_flat {
+        if keeps_target {
+            self.close_set_aside().await;
+        } else if is_flat {
             let list = async |number| self.folder.images_in(&self.checkpoints.dir_of(number)).await;
             let images = for_all(newer.clone(), list).await?.concat();
             // Losing the turn stops a removal, but not a mark, and later saves' images must get none.
@@ -381,6 +425,18 @@ impl Change {
         };
         folder.with_room_to_remove(&write).await?;
         folder.sync_dir(&checkpoints.dir).await
+    }
+
+    /// Why a flat file that is not Sheaf's own keeps it from going back to checkpoint `number`.
+    async fn target_in_the_way(&self, number: Checkpoint) -> Result<SheafError, SheafError> {
+        let Some((later, _)) = self.target_as_image_above(number).await? else {
+            return Ok(self.foreign_target());
+        };
+        let shown = self.folder.files.show(self.target());
+        Ok(Status::Conflict.because(format!(
+            "{shown} was checkpoint {later}, and has been edited or damaged since. Nothing was removed, \
+             since that may be the only copy of an edit. Move it away, and then go back again"
+        )))
     }
 
     /// Why a flat file cannot go back to checkpoint `number`, which has been copied in.
@@ -434,7 +490,13 @@ impl Change {
             return Ok(());
         }
         self.check_staged_lists().await?;
-        self.publish(newest.number, newest.attempt, Commit::Own).await.map(drop)
+        let is_published = self.publish(newest.number, newest.attempt, Commit::Own).await?;
+        // A staged image that somebody has deleted looks just like one that has been renamed.
+        let is_lost = is_published && !self.has_placed_image.load(Relaxed);
+        if is_lost && self.is_out_of_date(newest).await? {
+            return Err(Status::Unavailable.because("its staged image has been deleted"));
+        }
+        Ok(())
     }
 
     async fn stage_checkpoint(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {

@@ -319,7 +319,7 @@ impl Save {
         let newest = match self.base {
             Some((_, Some(_))) => checkpoints.newest_or_outline().await?,
             // An outline would make a base that has lost its description look like another checkpoint.
-            _ => checkpoints.newest().await?,
+            _ => checkpoints.newest_as_base().await?,
         };
         let is_newest = match (newest, self.base) {
             (Some(newest), Some(base)) => newest.may_be(base),

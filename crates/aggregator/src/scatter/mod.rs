@@ -17,7 +17,7 @@ use sheaf_core::image::{Entry, Segment};
 use sheaf_core::message::aggregator::{AggregatorError, Cell, Done};
 use sheaf_core::message::post::{Content, Letter, Offer, Pass, Reply, Wanted};
 use sheaf_core::scatter::{Dab, Groups, KEEPERS, Offered, Offers, Pages, Survey};
-use sheaf_core::{AttemptId, NodeId};
+use sheaf_core::{AttemptId, NodeId, Status};
 use sheaf_net::{Budget, JoinHandle, Permit, Step};
 use sheaf_store::{Excerpt, SegmentReader, StoredWindow};
 
@@ -151,11 +151,7 @@ impl Scattering {
         if routed.dabs.is_empty() && routed.offers.is_empty() {
             return Ok(());
         }
-        let dabs = routed.dabs.len().max(routed.offers.most_in_batch());
-        // Sorting takes as much again.
-        let room =
-            StoredWindow::footprint(&*self.reader, &routed.entry) + 2 * dabs * size_of::<Dab>();
-        let room = self.resources.memory.windows.reserve(room).await;
+        let room = self.resources.memory.windows.reserve(self.room_for(&routed)).await;
         pipeline.push(self.clone().scatter_entry(routed, pass, room)).await
     }
 
@@ -171,7 +167,13 @@ impl Scattering {
         let shared = at_home.map(|dab| dab.length as usize).sum();
         let shared = if offers.is_empty() { shared } else { entry.extents.bytes() as usize };
         let slot = |length| self.nodes.own_leader()?.slot(length, shared).ok();
-        let window = StoredWindow::read(&*self.reader, &entry, needed, room, slot).await?;
+        let window = match StoredWindow::read(&*self.reader, &entry, needed, room, slot).await {
+            // The damage may be in bytes that the keepers will not ask for.
+            Err(damage) if damage.status == Status::Corrupt && !offers.is_empty() => {
+                return self.scatter_only_wanted(Routed { entry, dabs, offers }, pass).await;
+            }
+            window => window?,
+        };
         self.resources.host.step(Step::WindowFilled).await;
         self.paint(&window, pass, dabs).await?;
         while !offers.is_empty() {
@@ -179,6 +181,33 @@ impl Scattering {
             self.paint(&window, pass, dabs).await?;
         }
         Ok(())
+    }
+
+    /// As [`Self::scatter_entry`], but each batch is read by itself, once the keepers have answered for it.
+    async fn scatter_only_wanted(
+        &self,
+        mut routed: Routed,
+        pass: Pass,
+    ) -> Result<(), AggregatorError> {
+        loop {
+            let room = self.resources.memory.windows.reserve(self.room_for(&routed)).await;
+            let dabs = std::mem::take(&mut routed.dabs);
+            let needed = dabs.iter().map(Dab::span);
+            let window =
+                StoredWindow::read(&*self.reader, &routed.entry, needed, room, |_| None).await?;
+            self.paint(&window, pass, dabs).await?;
+            if routed.offers.is_empty() {
+                return Ok(());
+            }
+            routed.dabs = self.next_dabs(&routed.entry, &mut routed.offers).await?;
+        }
+    }
+
+    /// The memory that scattering an entry takes.
+    fn room_for(&self, routed: &Routed) -> usize {
+        let dabs = routed.dabs.len().max(routed.offers.most_in_batch());
+        // Sorting takes as much again.
+        StoredWindow::footprint(&*self.reader, &routed.entry) + 2 * dabs * size_of::<Dab>()
     }
 
     /// Who wants the bytes of the next batch of the `offers` of `entry`.

@@ -145,7 +145,13 @@ impl Store {
         file: &FileName,
         wanted: Option<(Checkpoint, AttemptId)>,
     ) -> Result<OpenCheckpoint, SheafError> {
-        self.ask(|client| async move { client.open(file, wanted).await }).await
+        let opened = self.ask(|client| async move { client.open(file, wanted).await }).await?;
+        // Its user has named no checkpoint, although the open has.
+        if let Err(refusal) = opened.check_settled().await {
+            opened.close().await;
+            return Err(refusal);
+        }
+        Ok(opened)
     }
 
     pub async fn close(&self, checkpoint: &OpenCheckpoint) {

@@ -8,6 +8,7 @@ mod images;
 mod making_up;
 mod objects;
 mod reserve;
+mod set_aside;
 mod sweeping;
 mod tidying;
 

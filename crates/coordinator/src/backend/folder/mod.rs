@@ -55,6 +55,8 @@ struct State {
     /// The runs that have no directory, each with the reason. Such a run is one process, which has
     /// nobody to agree with. It can read, and cannot save.
     unrecorded: BTreeMap<RunId, SheafError>,
+    /// The runs that are no job's, and only read.
+    onlookers: BTreeSet<RunId>,
     /// When each run that this process has started last showed life.
     renewed_at: BTreeMap<RunId, Duration>,
     saves: BTreeMap<AttemptId, OpenSave>,
@@ -108,6 +110,7 @@ impl InFolder {
 
     /// Has `run` write nothing at all in the folder.
     fn only_look(&self, run: RunId) {
+        self.state.lock().onlookers.insert(run);
         self.state.lock().unrecorded.insert(run, Status::Denied.because("this process only reads"));
     }
 
@@ -169,7 +172,10 @@ impl InFolder {
     ) -> Result<Identity, SheafError> {
         retrying(context, || self.folder.check()).await?;
         let checkpoints = self.folder.checkpoints(file)?;
-        Ok(retrying(context, || checkpoints.find(Some(number))).await?.identity())
+        match retrying(context, || checkpoints.find(Some(number))).await {
+            Ok(found) => Ok(found.identity()),
+            Err(error) => Err(self.unless_elsewhere(context, file, error).await),
+        }
     }
 
     /// Frees the space of the save that `id` was, if it has not been committed.
@@ -225,6 +231,7 @@ impl Backend for InFolder {
             self.abandon(id, Status::PeerLost.because("its run has ended"));
         }
         self.state.lock().renewed_at.remove(&run);
+        self.state.lock().onlookers.remove(&run);
         if self.state.lock().unrecorded.remove(&run).is_none() {
             self.folder.finish_chores().await;
             self.folder.forget_run(run).await.ok();
@@ -266,14 +273,7 @@ impl Backend for InFolder {
         let held = match purpose {
             Purpose::Save(number) => self.open_save(attempt, file, Some(number)).await?,
             Purpose::Draft => self.open_save(attempt, file, None).await?,
-            Purpose::Load(number) => {
-                let mut kept = self.open_load(attempt, file, number).await?;
-                if number.is_none() && kept.is_provisional() {
-                    kept.mark =
-                        attempt.retrying(|| self.folder.mark_of(&kept)).await?.map(Box::new);
-                }
-                Some(kept)
-            }
+            Purpose::Load(number) => Some(self.open_load(attempt, file, number).await?),
             Purpose::Repair => {
                 return Err(Status::Invalid.because("a folder has no parity to repair from"));
             }
@@ -566,7 +566,11 @@ impl Backend for InFolder {
         // Even a file that does not exist may have the trash of a removal that died.
         let removed = retrying(context, || self.folder.remove(name, after, &seen)).await;
         if seen == File::default() {
-            return Err(Status::NotCommitted.because(format!("there is no file {name}")));
+            let none = Status::NotCommitted.because(format!("there is no file {name}"));
+            return Err(match after {
+                Some(_) => self.unless_elsewhere(context, name, none).await,
+                None => none,
+            });
         }
         self.folder.sweep().await.ok();
         removed

@@ -4,7 +4,7 @@ use futures::future::try_join;
 use sheaf_core::folder::{Format, Found};
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status, timeouts};
-use sheaf_folder::{Checkpoints, Survey, warn_of_unnoted_rot};
+use sheaf_folder::{Checkpoints, Needs, Survey, warn_of_unnoted_rot};
 use sheaf_fs::within_from;
 
 use super::{InFolder, OpenSave, retrying};
@@ -24,6 +24,14 @@ impl InFolder {
         Ok(())
     }
 
+    /// A job's load reads all that it will ever need of its checkpoint at once.
+    fn needs_of(&self, attempt: &Attempt<'_>) -> Needs {
+        match self.state.lock().onlookers.contains(&attempt.id.run) {
+            true => Needs::AllFiles,
+            false => Needs::WhatItReads,
+        }
+    }
+
     pub(super) async fn open_load(
         &self,
         attempt: &Attempt<'_>,
@@ -31,13 +39,13 @@ impl InFolder {
         number: Option<Checkpoint>,
     ) -> Result<KeptCheckpoint, SheafError> {
         let own = self.folder.checkpoints(file)?;
-        let mut opened = attempt.retrying(|| own.open(number)).await;
+        let mut opened = attempt.retrying(|| own.open_for(number, self.needs_of(attempt))).await;
         if opened.as_ref().is_err_and(|error| error.status == Status::NotCommitted) {
             if attempt.retrying(|| own.newest()).await?.is_none() {
                 return self.open_elsewhere(attempt, file, number).await;
             }
             // The file's first checkpoint may have been committed between those two looks.
-            opened = attempt.retrying(|| own.open(number)).await;
+            opened = attempt.retrying(|| own.open_for(number, self.needs_of(attempt))).await;
         }
         let kept = opened?;
         if number.is_none() {
@@ -58,7 +66,7 @@ impl InFolder {
         number: Option<Checkpoint>,
     ) -> Result<KeptCheckpoint, SheafError> {
         let elsewhere = self.folder.checkpoints_to_start_from(file).await?;
-        let kept = attempt.retrying(|| elsewhere.open(number)).await?;
+        let kept = attempt.retrying(|| elsewhere.open_for(number, self.needs_of(attempt))).await?;
         if number.is_none() {
             attempt.retrying(|| self.folder.refuse_stale(file, &kept)).await?;
         }
@@ -83,6 +91,28 @@ impl InFolder {
         let elsewhere = self.folder.checkpoints_to_start_from(file).await?;
         let record = retrying(context, || elsewhere.record()).await?;
         Ok((elsewhere, record))
+    }
+
+    /// Gives the `error` of a change to `file`. If that says it has no checkpoint, those in `SHEAF_FROM` are why.
+    pub(super) async fn unless_elsewhere(
+        &self,
+        context: &Context,
+        file: &FileName,
+        error: SheafError,
+    ) -> SheafError {
+        if error.status != Status::NotCommitted {
+            return error;
+        }
+        match self.find_file(context, file).await {
+            Ok((found, record)) if found.is_elsewhere() && record != File::default() => {
+                Status::Invalid.because(format!(
+                    "the checkpoints of {file} are in SHEAF_FROM, which is only read. To change them, \
+                     name that folder with SHEAF_STORE"
+                ))
+            }
+            Ok(_) => error,
+            Err(why) => why,
+        }
     }
 
     /// Ends a call, which may have been a read in `SHEAF_FROM`.
@@ -118,7 +148,7 @@ impl InFolder {
         self.record_run(attempt).await?;
         let options = context.cluster.folder.unwrap_or_default();
         let newest = async || match attempt.may_inherit {
-            true => own.newest().await,
+            true => own.newest_as_base().await,
             false => own.newest_to_follow().await,
         };
         let look = || try_join(newest(), own.survey(options));
