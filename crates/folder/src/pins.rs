@@ -13,6 +13,7 @@ use std::future::ready;
 use std::io::ErrorKind;
 
 use futures::future::try_join;
+use sheaf_core::digest::Digest;
 use sheaf_core::expiry::Pin;
 use sheaf_core::folder::{
     DESCRIPTION, Description, Found, Place, parse_unpinned_note, unpinned_note,
@@ -21,6 +22,7 @@ use sheaf_core::records::{Identity, Numbers, changed_during_removal};
 use sheaf_core::{Checkpoint, FileName, SheafError, Status};
 use sheaf_format::folder::to_file;
 
+use super::afresh::unless_absent;
 use super::change::Change;
 use super::checkpoints::twice_if_denied;
 use super::undertaking::Effect;
@@ -45,8 +47,18 @@ impl Folder {
 impl Checkpoints {
     /// The place of the directory `dir` in this `FILE.sheaf`, unless it has gone.
     pub(super) async fn place_of(&self, dir: &str) -> Result<Option<Place>, SheafError> {
-        let (home, dir) = try_join(self.folder.stamp(&self.dir), self.folder.stamp(dir)).await?;
-        Ok(home.zip(dir).map(|(home, dir)| Place { home: home.into(), dir: dir.into() }))
+        let folder = &self.folder;
+        let (home, own) = try_join(folder.stamp(&self.dir), folder.stamp(dir)).await?;
+        let Some((home, own)) = home.zip(own) else { return Ok(None) };
+        let mut place = Place { home: home.into(), dir: own.into(), handle: None };
+        if own.born == 0 {
+            let handle = unless_absent(folder.files.dir_handle(dir).await);
+            let Some(handle) = handle.map_err(folder.files.error("look at", dir))? else {
+                return Ok(None);
+            };
+            place.handle = handle.map(|bytes| u64::from_le_bytes(Digest::of_bytes(&bytes).short()));
+        }
+        Ok(Some(place))
     }
 
     /// Whether the checkpoint that has this `description` says that it was committed where it lies.

@@ -47,15 +47,18 @@ struct PlaceSchema {
     dir_inode: u64,
     #[prost(fixed64, tag = 4)]
     dir_born: u64,
+    #[prost(fixed64, optional, tag = 5)]
+    dir_handle: Option<u64>,
 }
 
 impl From<Place> for PlaceSchema {
-    fn from(Place { home, dir }: Place) -> Self {
+    fn from(Place { home, dir, handle }: Place) -> Self {
         Self {
             home_inode: home.inode,
             home_born: home.born,
             dir_inode: dir.inode,
             dir_born: dir.born,
+            dir_handle: handle,
         }
     }
 }
@@ -65,6 +68,7 @@ impl From<PlaceSchema> for Place {
         Self {
             home: DirIdentity { inode: place.home_inode, born: place.home_born },
             dir: DirIdentity { inode: place.dir_inode, born: place.dir_born },
+            handle: place.dir_handle,
         }
     }
 }

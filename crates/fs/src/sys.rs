@@ -18,6 +18,30 @@ pub fn start_writeback(file: &File, range: ByteRange) {
     unsafe { libc::sync_file_range(file.as_raw_fd(), start, length, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
+/// The handle by which the file system knows `file`. Unlike an inode number, no later file has it again.
+pub fn handle_of(file: &File) -> nix::Result<Vec<u8>> {
+    /// `struct file_handle`, with room for `MAX_HANDLE_SZ` bytes.
+    #[repr(C)]
+    struct Handle {
+        length: u32,
+        kind: c_int,
+        bytes: [u8; 128],
+    }
+    let (mut handle, mut mount) = (Handle { length: 128, kind: 0, bytes: [0; 128] }, 0 as c_int);
+    // SAFETY: The call writes one integer, and a handle of no more bytes than its length allows.
+    Errno::result(unsafe {
+        libc::syscall(
+            libc::SYS_name_to_handle_at,
+            file.as_raw_fd(),
+            c"".as_ptr(),
+            &raw mut handle,
+            &raw mut mount,
+            libc::AT_EMPTY_PATH,
+        )
+    })?;
+    Ok(handle.bytes.into_iter().take(handle.length as usize).collect())
+}
+
 /// The flags with which Lustre creates a file that has no layout yet: `O_LOV_DELAY_CREATE`.
 pub const LUSTRE_DELAY_LAYOUT: OFlags = OFlags::NOCTTY.union(OFlags::ASYNC);
 

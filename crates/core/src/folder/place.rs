@@ -42,13 +42,16 @@ pub struct Place {
     pub home: DirIdentity,
     /// Its own directory.
     pub dir: DirIdentity,
+    /// A digest of that directory's file handle, if it has no time of birth to tell it from a later one.
+    pub handle: Option<u64>,
 }
 
 impl Place {
     /// Whether a checkpoint that was committed at this place can lie at the `other` without having been
     /// copied or moved there.
     pub fn may_be(self, other: Self) -> bool {
-        self.home.may_be(other.home) && self.dir.may_be(other.dir)
+        let handles_differ = self.handle.zip(other.handle).is_some_and(|(one, other)| one != other);
+        self.home.may_be(other.home) && self.dir.may_be(other.dir) && !handles_differ
     }
 }
 

@@ -155,11 +155,14 @@ impl Golden {
     fn check_pins(&mut self) {
         let dir = |inode| DirIdentity { inode, born: 1_800_000_000_123_456_789 };
         let mut description = samples::description();
-        description.place = Some(Place { home: dir(7), dir: dir(u64::MAX) });
+        description.place = Some(Place { home: dir(7), dir: dir(u64::MAX), handle: None });
         description.pinned_before = Numbers::of([3, 6, 9, 10].map(Checkpoint));
         self.check_decoding("description-placed", description.clone());
         assert_eq!(description.encode()[2], 3);
         self.check("description-placed-3", description.clone());
+        let mut with_handle = description.clone();
+        with_handle.place.iter_mut().for_each(|place| place.handle = Some(u64::MAX - 1));
+        self.check("description-with-handle", with_handle);
         description.checkpoint.pin = Some(Pin::ByHand);
         assert_eq!(description.encode()[2], 3);
         self.check("description-pinned", description);

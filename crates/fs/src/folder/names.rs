@@ -13,6 +13,7 @@ use super::{OsFolder, check_changeable, exchange, hard_link, rename, unlink, wai
 use crate::names::beneath::{Dir, check_regular, file_type, identity};
 use crate::names::dir_sync::{sync_dir_to_read, sync_dir_with};
 use crate::names::flush::flushing;
+use crate::names::handles::dir_handle;
 use crate::names::no_journal::sync_removal;
 use crate::names::users_paths::{identity_behind, is_data_file, path_within};
 use crate::names::{dates, marks, replace, way};
@@ -90,6 +91,11 @@ impl Names for OsFolder {
 
     async fn stamp(&self, path: &str) -> io::Result<Stamp> {
         self.look(path, marks::stamp).await
+    }
+
+    async fn dir_handle(&self, dir: &str) -> io::Result<Option<Vec<u8>>> {
+        let cache = self.cache.clone();
+        self.look(dir, move |root: &Dir, dir: &str| dir_handle(&cache, root, dir)).await
     }
 
     async fn set_mark(&self, path: &str, mark: Vec<u8>) -> io::Result<()> {

@@ -7,6 +7,7 @@ pub mod dir_sync;
 pub mod flush;
 pub mod from_folder;
 mod from_search;
+pub mod handles;
 pub mod marks;
 pub mod mount_check;
 pub mod no_journal;
@@ -65,6 +66,10 @@ pub trait Names: Send + Sync {
     }
     /// The stamp of whatever is at `path`.
     async fn stamp(&self, path: &str) -> io::Result<Stamp>;
+    /// The handle of a directory, if it has one that is the same for all clients, and that no later one has.
+    async fn dir_handle(&self, _dir: &str) -> io::Result<Option<Vec<u8>>> {
+        Ok(None)
+    }
     /// Attaches a few bytes to a file, apart from its contents. Not every file system can, and then
     /// this does nothing.
     async fn set_mark(&self, path: &str, mark: Vec<u8>) -> io::Result<()>;
