@@ -83,6 +83,6 @@ impl Folder {
         // Another job has saved since, and has completed this commit first.
         let Some(found) = unknown.checkpoints.get(number).await? else { return Ok(None) };
         let kept = found.description?.checkpoint;
-        Ok((kept.attempt == id).then(|| Verdict::Decided(Ok(*kept.report))))
+        Ok((kept.attempt == id).then_some(Verdict::Decided(Ok(*kept.report))))
     }
 }

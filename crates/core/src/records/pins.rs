@@ -78,6 +78,23 @@ impl File {
         )))
     }
 
+    /// Refuses a job's going back to checkpoint `number`, if a later one may be whole and pinned for all that can
+    /// be read of it. Only a person gives such a checkpoint up.
+    pub fn check_pins_known_after(
+        &self,
+        name: &FileName,
+        number: Checkpoint,
+    ) -> Result<(), SheafError> {
+        let is_unknown = |(later, why): &&(Checkpoint, SheafError)| {
+            *later > number && why.status != Status::Corrupt
+        };
+        let Some((later, why)) = self.damaged.iter().find(is_unknown) else { return Ok(()) };
+        Err(why.status.because(format!(
+            "{name} cannot go back to checkpoint {number}, since {later} may be pinned. Nothing was removed: {}",
+            why.message
+        )))
+    }
+
     /// Tells its checkpoint `number`, which may be damaged, from any later one of that number.
     ///
     /// # Errors

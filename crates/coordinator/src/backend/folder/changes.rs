@@ -35,6 +35,7 @@ impl Changes for InFolder {
             JobChange::Pin(pin) => in_call.set_pin(context, name, number, pin).await,
             JobChange::GoBack => {
                 let seen = own_part(self.file(context, name).await?);
+                seen.check_pins_known_after(name, number)?;
                 in_call.remove(context, name, Some(number), Some(&seen)).await
             }
         };
