@@ -87,7 +87,16 @@ impl Job {
         file: &str,
         checkpoint: Option<Checkpoint>,
     ) -> Result<Pinned, SheafError> {
-        let report = self.call_without_pieces(CallArguments::Find { file, number: checkpoint })?;
+        let mut tries = 0;
+        let report = loop {
+            tries += 1;
+            let may_try_again = checkpoint.is_none() && tries < MOST_TRIES;
+            match self.call_without_pieces(CallArguments::Find { file, number: checkpoint }) {
+                // The newest has been replaced and reclaimed while its list was read, so look again.
+                Err(error) if error.status == Status::Expired && may_try_again => {}
+                found => break found?,
+            }
+        };
         // Only the tree carries the list. A rank that it has not reached must fail the others too.
         if report.lacks_list() {
             return Err(self.refuse_with(lists_lacking()).err().unwrap_or_else(lists_lacking));
