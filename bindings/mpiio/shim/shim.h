@@ -290,6 +290,8 @@ bool has_freed_room(int descriptor);
 extern _Atomic bool is_aborting;
 /* Called at each open for writing. */
 void watch_for_exit(void);
+/* Has an exit with another status than 0 put the files in doubt whose last close may have been an exception's. */
+void watch_for_error_exit(void);
 /* A program is ENDING within MPI_Finalize, or an exit with status 0. Within any other exit it is FAILING. */
 enum program_end { GOING_ON, ENDING, FAILING } program_end(void);
 
@@ -322,6 +324,10 @@ void meet_whole_job(MPI_Comm comm);
 bool has_met_whole_job(void);
 /* Called once, in MPI_Finalize. Whether all ranks have this library. All that ask get the same answer. */
 bool do_all_ranks_finalize_here(void);
+/* Whether a no from that is certain. */
+bool has_taken_census(void);
+/* The name that srun gives the job, or zero. */
+uint64_t step_name(void);
 /* In a job that has not met, true for the rank that chose its name, or else for rank zero. */
 bool speaks_for_job(void);
 

@@ -110,9 +110,10 @@ impl Attempt<'_> {
                 }
             }
             Request::GoBack(number) => {
+                let choice = Box::pin(context.choice_of(file, number)).await;
                 let outcome = backend.change(self, file, number, JobChange::GoBack).await?;
                 if outcome.is_ok() {
-                    Box::pin(context.settle_chosen(file)).await;
+                    Box::pin(context.settle_chosen(file, choice)).await;
                     passed_over.until_saved.remove(file);
                     known_files.forget(file);
                 }

@@ -13,6 +13,9 @@ pub const HUB_GRACE: Duration = Duration::from_millis(50);
 /// How long a rank that prepares for its job's end waits for the secret on a connection. A rank of the job has sent
 /// that already, so only a stranger's connection takes this long.
 pub const ENDING_SECRET: Duration = Duration::from_secs(2);
+/// How long an error exit waits for its files to be put in doubt. The exit may have interrupted a call of the
+/// layer's, whose locks then stay taken, and a job that has failed must still end.
+pub const ERROR_EXIT: Duration = Duration::from_secs(60);
 
 /// The pause before a rank whose connection has broken connects again. It tries
 /// a few times, since whatever has reset one connection may reset the next.
@@ -81,6 +84,8 @@ pub const PATH_ROOM_LOOK_AT_MOST: Duration = Duration::from_secs(60);
 
 /// How long a write that finds no room is tried again after replaced versions have been removed.
 pub const PATH_ROOM_RETURN: Duration = Duration::from_secs(5);
+/// How long it waits on a local disk before it takes a deleted file's room. Only another rank's removal can be late there.
+pub const PATH_LOCAL_ROOM_RETURN: Duration = Duration::from_millis(500);
 
 /// The pauses between tries to finish a change to an ordinary file that cannot be taken back: 20 s in
 /// all. To give up may leave the file torn, which is worse than a late call.
