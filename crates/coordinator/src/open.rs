@@ -7,6 +7,7 @@ use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::{FileName, SheafError, Status, timeouts};
 use sheaf_net::Step;
 
+use crate::StoreClient;
 use crate::attempt::Attempt;
 use crate::context::Context;
 
@@ -20,10 +21,50 @@ impl Context {
         if file.draft_owner().is_some() || !opened.is_provisional() {
             return Ok(());
         }
-        // On servers the mark is part of the record.
-        let Some(folder) = self.folder() else { return opened.check_settled(file) };
-        let mark = folder.mark_of(opened).await?.map(Box::new);
-        KeptCheckpoint { mark, ..opened.clone() }.check_settled(file)
+        let opened = self.with_mark(opened.clone()).await?;
+        if !opened.is_in_doubt() {
+            return Ok(());
+        }
+        // The advice that goes with the newest would remove later saves.
+        match self.newest_for_readers(file).await?.filter(|it| it.attempt == opened.attempt) {
+            Some(_) => opened.check_settled(file),
+            None => opened.check_settled_as_older(file),
+        }
+    }
+
+    /// The newest checkpoint of `file`, which may be in `SHEAF_FROM`, unless its description cannot be read.
+    async fn newest_for_readers(
+        &self,
+        file: &FileName,
+    ) -> Result<Option<KeptCheckpoint>, SheafError> {
+        let record = self.backend.file(self, file).await?;
+        let Ok(Some(newest)) = record.newest() else { return Ok(None) };
+        self.with_mark(newest.clone()).await.map(Some)
+    }
+
+    /// On servers a mark is part of the record. In a folder it lies beside the description.
+    async fn with_mark(&self, mut kept: KeptCheckpoint) -> Result<KeptCheckpoint, SheafError> {
+        if let Some(folder) = self.folder() {
+            kept.mark = folder.mark_of(&kept).await?.map(Box::new);
+        }
+        Ok(kept)
+    }
+}
+
+impl StoreClient {
+    /// Fails unless a person may look at the checkpoint of `file` that they have `opened` by its number. One
+    /// that is in doubt passes only if the file's refusal names it, and then this gives its caution.
+    pub async fn judge_by_number(
+        &self,
+        file: &FileName,
+        opened: &KeptCheckpoint,
+    ) -> Result<Option<String>, SheafError> {
+        let refusal = match self.context.judge(file, opened).await {
+            Err(refusal) if refusal.status == Status::Conflict => refusal,
+            judged => return judged.map(|()| None),
+        };
+        let newest = self.context.newest_for_readers(file).await?;
+        newest.and_then(|newest| newest.caution_for(opened.number)).map(Some).ok_or(refusal)
     }
 }
 

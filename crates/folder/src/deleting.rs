@@ -17,10 +17,10 @@ use sheaf_core::{Checkpoint, SheafError, Status};
 use sheaf_format::folder::from_file;
 use sheaf_net::Step;
 
+use super::Checkpoints;
 use super::change::Change;
 use super::passed_over::resumed_from;
 use super::stuck::Late;
-use super::{Checkpoints, Folder};
 
 /// Among what was set aside, what the name of a checkpoint starts with whose deletion has begun.
 const FREED: &str = "freed-";
@@ -76,19 +76,6 @@ impl Checkpoints {
     }
 }
 
-impl Folder {
-    /// Frees what may go of all that has been set aside in the folder, for a save that has found no room.
-    pub async fn free_set_aside(&self) -> Result<(), SheafError> {
-        for file in self.file_names().await?.names {
-            // One file's trouble must not keep the room of the others from being freed.
-            if let Err(why) = self.no_change(&file)?.free_set_aside().await {
-                tracing::info!("what was set aside of {file} stays: {why}");
-            }
-        }
-        Ok(())
-    }
-}
-
 impl Change {
     /// Removes the `expired` checkpoints, the oldest first. One that stays holds up no other.
     ///
@@ -114,7 +101,8 @@ impl Change {
         result
     }
 
-    async fn free_set_aside(&self) -> Result<(), SheafError> {
+    /// Frees what may go of all that has been set aside, for a save that has found no room.
+    pub(super) async fn free_set_aside(&self) -> Result<(), SheafError> {
         let (folder, dir) = (&self.folder, self.checkpoints.set_aside_dir());
         let Some(names) = folder.list_if_present(&dir).await? else { return Ok(()) };
         let newest_whole = self.newest_whole().await?;

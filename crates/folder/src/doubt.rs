@@ -26,7 +26,7 @@ use sheaf_core::timeouts::FOLDER_SLOWEST_LOOK;
 use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status};
 
 use super::change::Change;
-use super::checkpoints::objects_named_in;
+use super::checkpoints::{objects_named_in, twice_if_denied};
 use super::objects::for_all;
 use super::ownership::unless_unreadable;
 use super::pins::without_pinned;
@@ -154,7 +154,7 @@ impl Checkpoints {
 
     /// What [`Self::note_rot`] has noted in `.sheaf`. Some of them may have gone since.
     pub(super) async fn rotten(&self) -> Result<Vec<(Checkpoint, AttemptId)>, SheafError> {
-        let names = match self.folder.list(DAMAGED_DIR).await {
+        let names = match twice_if_denied(|| self.folder.list(DAMAGED_DIR)).await {
             // What another user has closed or planted would stop all expiry for good.
             Err(why)
                 if matches!(why.status, Status::Denied | Status::Corrupt | Status::Invalid) =>

@@ -116,6 +116,7 @@ pub use self::draft::StoredDraft;
 pub use self::draft_place::DraftUse;
 pub use self::holds::Hold;
 pub use self::job_files::{JobFile, JobFiles};
+pub use self::overdue::Shortage;
 pub use self::read_through::TASKS_A_NODE;
 pub use self::refusal::Refusal;
 pub use self::save::Save;

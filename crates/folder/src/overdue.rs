@@ -27,10 +27,19 @@ fn is_worth_repeating(error: &SheafError) -> bool {
     !matches!(error.status, Status::Denied | Status::Corrupt)
 }
 
+/// Why room is looked for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Shortage {
+    /// A save may need it.
+    Foreseen,
+    /// A write has found none. Only then is anything freed that has been set aside.
+    Met,
+}
+
 impl Folder {
-    /// Does what the last commit of each file has left undone, for a job with these `options` that has found
-    /// no room.
-    pub async fn expire_overdue(&self, options: FolderOptions) {
+    /// Does what the last commit of each file has left undone, for a job with these `options` that is short
+    /// of room.
+    pub async fn expire_overdue(&self, options: FolderOptions, shortage: Shortage) {
         let folder = self.clone();
         // In the background, since a change that is dropped halfway would keep its turn.
         self.in_background(async move {
@@ -48,6 +57,11 @@ impl Folder {
             let free = async |file: FileName| {
                 if let Err(why) = folder.checkpoints(&file)?.free_held().await {
                     tracing::info!("what is held of {file} cannot be freed: {why}");
+                }
+                if shortage == Shortage::Met
+                    && let Err(why) = Box::pin(folder.no_change(&file)?.free_set_aside()).await
+                {
+                    tracing::info!("what was set aside of {file} stays: {why}");
                 }
                 Ok(())
             };

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Row 250. A model dies after the first of a save's closes. The library's load of the newest checkpoint and `sheaf export` must
-refuse that mix, as MPI-IO does. They must read it by its number, once it is accepted, and once its job has ended well."""
+refuse that mix, as MPI-IO does. Only the export may have it by its number. Both must read it once it is accepted, and once its
+job has ended well."""
 import json
 import struct
 
@@ -40,7 +41,7 @@ def story(new_model):
     model.job("whole:1")
     model.job("field:2:0 crash")
     yield "after the crash", readers(model), ["refused"] * 2
-    yield "by number", readers(model, 2), ["read"] * 2
+    yield "by number", readers(model, 2), ["refused", "read"]
     yield "a copy by number", copy(model, 2), "refused"
     model.store.sheaf("accept", model.name)
     yield "a copy once it is accepted", copy(model, 2), "copied"

@@ -109,7 +109,15 @@ impl<'a> Source<'a> {
                 false => runtime.block_on(store.open(&file, wanted)),
             }?;
             show::remark_on_origin(client, &file, &found);
-            Ok(Self::new(client, open))
+            let source = Self::new(client, open);
+            // Opening has judged the newest.
+            if named.number.is_some()
+                && let Some(caution) =
+                    runtime.block_on(store.judge_by_number(&file, &source.kept))?
+            {
+                show::remark(format_args!("{file}: {caution}"));
+            }
+            Ok(source)
         })?;
         let ticket = crew.lead("Opening", || Ok(held.as_ref().map(|held| held.open.ticket())))?;
         let beside = || ticket.map(|ticket| Self::new(client, store.open_beside(ticket)));

@@ -8,6 +8,7 @@ use sheaf_core::expiry::Pin;
 use sheaf_core::folder::{Format, object_path};
 
 use super::file;
+use crate::Shortage;
 use crate::testing::TempFolder;
 
 impl TempFolder {
@@ -25,7 +26,7 @@ impl TempFolder {
     }
 
     async fn keeps_it_for_lack_of_room(&self) -> bool {
-        self.folder.free_set_aside().await.unwrap();
+        self.folder.expire_overdue(Default::default(), Shortage::Met).await;
         self.path("out/f.sheaf/set-aside").exists()
     }
 }
@@ -41,6 +42,8 @@ fn it_is_freed_only_under_a_whole_checkpoint_that_was_saved_since() {
         fs::remove_file(temp.path(&object_path("out/f.sheaf/2", manifest))).unwrap();
         assert!(temp.keeps_it_for_lack_of_room().await);
         temp.save(3, Format::Segments).await;
+        temp.folder.expire_overdue(Default::default(), Shortage::Foreseen).await;
+        assert!(temp.path("out/f.sheaf/set-aside").exists());
         assert!(!temp.keeps_it_for_lack_of_room().await);
     });
 }

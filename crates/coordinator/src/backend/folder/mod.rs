@@ -32,7 +32,7 @@ use sheaf_core::{
     AttemptId, Call, Checkpoint, Epoch, FileName, ObjectId, Outcome, RunId, SheafError, Status,
     timeouts,
 };
-use sheaf_folder::{Folder, Refusal, Save, StoredDraft};
+use sheaf_folder::{Folder, Refusal, Save, Shortage, StoredDraft};
 use sheaf_net::InjectedBug;
 
 use super::{Backend, Progress, SaveIntent};
@@ -143,25 +143,24 @@ impl InFolder {
         evicted.map(|()| true)
     }
 
-    /// Frees the room that holds nothing of value: trash, what dead jobs have left, and overdue checkpoints.
-    /// Says whether it has searched the whole folder.
+    /// Frees trash, what dead jobs have left, overdue checkpoints, and whatever else this `shortage` allows.
     async fn free_leftovers(
         &self,
         context: &Context,
         attempt: AttemptId,
         may_wait: bool,
-    ) -> (bool, Result<(), SheafError>) {
+        shortage: Shortage,
+    ) -> Result<(), SheafError> {
         // A step that fails must not keep the others from freeing what they can.
         let mut freed = self.folder.empty_all_trash().await;
         let evicted = self.evict_if_due(context, attempt, may_wait).await;
         // This comes second, since a dead job may have had the turn. It needs a little room itself,
         // and the attempt's own writes may have taken that in an earlier round.
-        let searches = evicted != Ok(false) || self.folder.is_expiry_unfinished();
-        if searches {
-            self.folder.expire_overdue(context.cluster.folder.unwrap_or_default()).await;
+        if evicted != Ok(false) || self.folder.is_expiry_unfinished() {
+            self.folder.expire_overdue(context.cluster.folder.unwrap_or_default(), shortage).await;
             freed = freed.and(self.folder.empty_all_trash().await);
         }
-        (searches, evicted.and(freed))
+        evicted.and(freed)
     }
 
     /// The identity of checkpoint `number` of `file`, in the store itself and not in `SHEAF_FROM`.
@@ -491,14 +490,11 @@ impl Backend for InFolder {
         may_wait: bool,
     ) -> Result<Freed, SheafError> {
         // A step that fails must not keep the others from freeing what they can.
-        let mut freed = match self.begun(attempt) {
+        let freed = match self.begun(attempt) {
             Ok((_, save)) => save.remove_revoked(revoked).await,
             Err(_) => Ok(()),
         };
-        let (has_searched, leftovers) = self.free_leftovers(context, attempt, may_wait).await;
-        if has_searched {
-            freed = freed.and(Box::pin(self.folder.free_set_aside()).await);
-        }
+        let leftovers = self.free_leftovers(context, attempt, may_wait, Shortage::Met).await;
         leftovers.and(freed).map(|()| Freed::All)
     }
 

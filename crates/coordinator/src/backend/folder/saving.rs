@@ -9,7 +9,7 @@ use sheaf_core::folder::{Description, Format, Found, flat_image};
 use sheaf_core::image::{Manifest, Root, Segment};
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{AttemptId, ObjectId, Outcome, SheafError, Status};
-use sheaf_folder::Save;
+use sheaf_folder::{Save, Shortage};
 use sheaf_fs::within_from;
 use sheaf_net::Step;
 use sheaf_store::{Storage, WriteOptions};
@@ -141,7 +141,7 @@ impl InFolder {
         let is_first = base.checkpoint.attempt.run != attempt.id.run;
         if is_first && self.folder.is_cramped_by_leftovers(intent.file, bytes).await {
             // If this fails, a write that finds no room leads to another try.
-            _ = self.free_leftovers(attempt.context, attempt.id, true).await;
+            self.free_leftovers(attempt.context, attempt.id, true, Shortage::Foreseen).await.ok();
         }
     }
 
