@@ -11,7 +11,7 @@ Two features had made old guesses dangerous. `resume` acts on `CORRUPT`, which u
 
 Only a checksum, a length or a missing file proves damage. And by itself Sheaf deletes only what it has read to be its own, unpinned and superseded.
 
-`crates/folder/src/deleting.rs` has both deletions. Each takes an `Unpinned`, whose fields are private to that file, and which only a description that has been read can give.
+`crates/folder/src/deleting.rs` has every such deletion of one checkpoint in a folder. Each takes an `Unpinned`, whose fields are private to that file, and which only a description that has been read can give.
 So a new caller cannot forget the check, and an error has no way to become a deletion.
 
 | option | why it lost |

@@ -7,20 +7,24 @@
 //! | what goes | is superseded once |
 //! | --- | --- |
 //! | an old checkpoint | enough newer ones are whole: see [`super::expiry`] |
+//! | one that was kept for a doubt, or of a deleted file | its caller has found that nobody needs it, and a newer one is whole |
 //! | one that was [set aside](super::passed_over) | a whole one has been saved since, and it is read again to be damaged, but not edited |
+
+use std::future::ready;
 
 use sheaf_core::expiry::{Condition, Pin};
 use sheaf_core::folder::{DESCRIPTION, Description, Format, flat_image, object_path};
+use sheaf_core::records::Identity;
 use sheaf_core::retry::may_pass;
 use sheaf_core::timeouts::FOLDER_SLOWEST_LOOK;
-use sheaf_core::{Checkpoint, SheafError, Status};
+use sheaf_core::{Checkpoint, FileName, SheafError, Status};
 use sheaf_format::folder::from_file;
 use sheaf_net::Step;
 
-use super::Checkpoints;
 use super::change::Change;
 use super::passed_over::resumed_from;
 use super::stuck::Late;
+use super::{Checkpoints, Folder};
 
 /// Among what was set aside, what the name of a checkpoint starts with whose deletion has begun.
 const FREED: &str = "freed-";
@@ -76,7 +80,33 @@ impl Checkpoints {
     }
 }
 
+impl Folder {
+    /// Frees the very checkpoint of `file` that was `seen` to be needed no more. This may be repeated.
+    pub async fn free_one(&self, file: &FileName, seen: Identity) -> Result<(), SheafError> {
+        self.change_with_reserve(file, async |change: Change| change.free_one(seen).await).await
+    }
+}
+
 impl Change {
+    async fn free_one(&self, seen: Identity) -> Result<(), SheafError> {
+        let Self { folder, checkpoints, .. } = self;
+        // A save that has the turn is only put aside, so this fails none.
+        self.take_turn(|| ready(Ok(()))).await?;
+        let Some(found) = checkpoints.get(seen.0).await? else { return Ok(()) };
+        if found.identity() != seen {
+            return Err(spared("it is not the checkpoint that was seen"));
+        }
+        let unpinned = checkpoints.standing_of(&found.description?).await?.unpinned();
+        let unpinned = unpinned.ok_or_else(|| spared("it is pinned"))?;
+        if self.newest_whole().await? <= Some(seen.0) {
+            return Err(spared("no newer checkpoint is whole"));
+        }
+        // A power cut must not take the newer one back, and leave this one removed.
+        folder.sync_dir(&checkpoints.dir).await?;
+        checkpoints.sync_old_names().await?;
+        self.expire(vec![unpinned]).await
+    }
+
     /// Removes the `expired` checkpoints, the oldest first. One that stays holds up no other.
     ///
     /// # Errors

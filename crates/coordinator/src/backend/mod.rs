@@ -18,7 +18,7 @@ use sheaf_catalog::Recollection;
 use sheaf_core::arrays::Contents;
 use sheaf_core::expiry::Pin;
 use sheaf_core::image::{Manifest, Root};
-use sheaf_core::records::{File, KeptCheckpoint, Purpose, RunOutcomes};
+use sheaf_core::records::{File, Identity, KeptCheckpoint, Purpose, RunOutcomes};
 use sheaf_core::tree::PollEnd;
 use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, Outcome, RunId, SheafError};
 use sheaf_folder::Folder;
@@ -284,6 +284,15 @@ pub trait Backend: Changes + Drafts + Readers {
         context: &Context,
         name: &FileName,
         number: Checkpoint,
+    ) -> Result<(), SheafError>;
+
+    /// As [`Self::remove_one`], for lack of room. It removes only the very checkpoint that was `seen`, and only if
+    /// that has no pin by then.
+    async fn free_one(
+        &self,
+        context: &Context,
+        name: &FileName,
+        seen: Identity,
     ) -> Result<(), SheafError>;
 
     /// Reads all of every checkpoint of `file` against its checksums.

@@ -15,7 +15,8 @@ fn no_such_file(file: &FileName) -> SheafError {
 
 /// Pins outlive a delete that a save follows. So they must not go before the job has shown that none will.
 fn has_pins(record: &File) -> bool {
-    record.checkpoints.iter().any(|kept| kept.pin.is_some())
+    // A description that cannot be read may have one.
+    record.checkpoints.iter().any(|kept| kept.pin.is_some()) || !record.damaged.is_empty()
 }
 
 /// The checkpoint that a user goes back to, and the mark that this gives it.
@@ -176,8 +177,9 @@ impl Context {
             if newest.mark.is_none() || (newest.deleter().is_some() && has_pins(&record)) {
                 continue;
             }
-            for number in record.spare_under(&newest, self.cluster.keep) {
-                has_freed |= self.backend.remove_one(self, &file, number).await.is_ok();
+            let spare = record.spare_under(&newest, self.cluster.keep);
+            for seen in record.identities().filter(|(number, _)| spare.contains(number)) {
+                has_freed |= self.backend.free_one(self, &file, seen).await.is_ok();
             }
             deleted.extend(newest.deleter().map(|_| (file, newest)));
         }

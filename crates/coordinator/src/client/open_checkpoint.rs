@@ -425,23 +425,10 @@ impl OpenCheckpoint {
         }
     }
 
-    /// Fails if a restart would refuse it as its file's newest, because its save may be unfinished.
+    /// Fails if a restart would refuse it, because its save may be unfinished.
     pub async fn check_settled(&self) -> Result<(), SheafError> {
         let held = self.held();
-        let mut kept = held.checkpoint.clone();
-        if let Some(folder) = held.client.context.folder().filter(|_| kept.is_provisional()) {
-            kept.mark = folder.mark_of(&kept).await?.map(Box::new);
-        }
-        if kept.is_in_doubt()
-            && held
-                .client
-                .marked_newest(&held.file)
-                .await?
-                .is_none_or(|it| it.attempt != kept.attempt)
-        {
-            return kept.check_settled_as_older(&held.file);
-        }
-        kept.check_settled(&held.file)
+        held.client.context.judge(&held.file, &held.checkpoint).await
     }
 
     /// See [`StoreClient::open_beside`].

@@ -135,6 +135,14 @@ impl File {
         Ok(())
     }
 
+    /// As [`Self::remove_one`], for a lack of room, which must not take one that has been pinned since it was `seen`.
+    pub fn free_one(&mut self, name: &FileName, seen: Identity) -> Result<(), SheafError> {
+        if self.checkpoints.iter().any(|kept| kept.number == seen.0 && kept.pin.is_some()) {
+            return Err(changed_during_removal(name));
+        }
+        self.remove_one(name, seen)
+    }
+
     /// Whether the checkpoint that a command has `seen` is still there to be removed.
     ///
     /// # Errors
@@ -231,6 +239,15 @@ mod tests {
         assert_eq!(kept(&file), [30, 36, 37]);
         assert_eq!([20, 35].map(|number| identity(&file, number)), [Err(Status::Expired); 2]);
         assert_eq!(identity(&file, 40), Err(Status::NotCommitted));
+    }
+
+    #[test]
+    fn a_lack_of_room_takes_no_pinned_checkpoint() {
+        let mut file = ten_saves();
+        let [pinned, spare] = [60, 80].map(|it| identity(&file, it).unwrap());
+        assert_eq!(file.free_one(&file_name(), pinned).unwrap_err().status, Status::Conflict);
+        file.free_one(&file_name(), spare).unwrap();
+        assert_eq!(kept(&file), [30, 60, 90, 100]);
     }
 
     #[test]

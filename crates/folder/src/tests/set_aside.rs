@@ -1,4 +1,4 @@
-//! When a lack of room frees what has been set aside.
+//! When a lack of room frees what has been set aside, or is spare.
 
 use std::fs;
 use std::path::PathBuf;
@@ -67,5 +67,24 @@ fn any_pin_keeps_it() {
         fs::remove_file(temp.with_one_set_aside(Some(Pin::KeepEvery)).await).unwrap();
         temp.save(2, Format::Segments).await;
         assert!(temp.keeps_it_for_lack_of_room().await);
+    });
+}
+
+#[test]
+fn a_spare_checkpoint_is_freed_only_unpinned_and_under_a_whole_one() {
+    let temp = TempFolder::new();
+    temp.run(async {
+        let seen = (Checkpoint(1), Some(temp.save(1, Format::Segments).await.id));
+        let newest = temp.save(2, Format::Segments).await.description;
+        let manifest =
+            temp.path(&object_path("out/f.sheaf/2", *newest.objects.keys().next().unwrap()));
+        temp.folder.set_pin(&file(), seen, Some(Pin::ByHand)).await.unwrap();
+        temp.folder.free_one(&file(), seen).await.unwrap_err();
+        temp.folder.set_pin(&file(), seen, None).await.unwrap();
+        fs::rename(&manifest, temp.path("away")).unwrap();
+        temp.folder.free_one(&file(), seen).await.unwrap_err();
+        fs::rename(temp.path("away"), &manifest).unwrap();
+        temp.folder.free_one(&file(), seen).await.unwrap();
+        assert_eq!(temp.numbers().await, [2]);
     });
 }

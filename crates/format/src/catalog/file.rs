@@ -252,7 +252,13 @@ impl Stored for File {
 
     fn least_version(&self) -> u8 {
         let for_roots = version_with(self.checkpoints.iter().map(|kept| &kept.root));
-        if self.shows_pins() { for_roots.max(VERSION_WITH_PINS) } else { for_roots }
+        // A reader from before pins would also take a provisional close for whole.
+        let is_provisional = self.checkpoints.iter().any(KeptCheckpoint::is_provisional);
+        if self.shows_pins() || is_provisional {
+            for_roots.max(VERSION_WITH_PINS)
+        } else {
+            for_roots
+        }
     }
 
     fn to_schema(&self) -> FileSchema {

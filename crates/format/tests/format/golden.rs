@@ -172,6 +172,7 @@ impl Golden {
         file.checkpoints[0].save = save.clone().map(Box::new);
         let save = DraftSave { save, has_counted: true, begins_empty: true, ..of_draft };
         file.draft = Some(DraftRecord { base, save, ..DraftRecord::default() });
+        assert_eq!(file.encode()[2], 3);
         self.check("file-in-doubt", file);
     }
 

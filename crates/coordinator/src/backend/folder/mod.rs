@@ -606,6 +606,15 @@ impl Backend for InFolder {
         retrying(context, || self.folder.remove_one(name, seen)).await
     }
 
+    async fn free_one(
+        &self,
+        context: &Context,
+        name: &FileName,
+        seen: Identity,
+    ) -> Result<(), SheafError> {
+        retrying(context, || self.folder.free_one(name, seen)).await
+    }
+
     async fn verify(
         &self,
         client: &StoreClient,

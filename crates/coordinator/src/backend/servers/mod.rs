@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use sheaf_catalog::{CatalogError, Recollection};
 use sheaf_core::expiry::Pin;
 use sheaf_core::image::{Manifest, Root};
-use sheaf_core::records::{File, KeptCheckpoint, Purpose, RunOutcomes};
+use sheaf_core::records::{File, Identity, KeptCheckpoint, Purpose, RunOutcomes};
 use sheaf_core::tree::PollEnd;
 use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, Outcome, RunId, SheafError, Status};
 use sheaf_format::Stored;
@@ -371,6 +371,17 @@ impl Backend for OnServers {
         let before = self.file(context, name).await?;
         let seen = before.identity_of(name, number)?;
         edit(context, name, |file| file.remove_one(name, seen)).await?;
+        context.reclaim_removed(&before).await
+    }
+
+    async fn free_one(
+        &self,
+        context: &Context,
+        name: &FileName,
+        seen: Identity,
+    ) -> Result<(), SheafError> {
+        let before = self.file(context, name).await?;
+        edit(context, name, |file| file.free_one(name, seen)).await?;
         context.reclaim_removed(&before).await
     }
 
