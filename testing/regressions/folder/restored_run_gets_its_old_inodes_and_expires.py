@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-"""Row 240. The file system has no times of birth, as NFS has none. A run's checkpoints are deleted, and then copied back from a backup. They get
-the inode numbers that they had before, and must count as pinned all the same. Those that are saved there afterwards must still expire."""
+"""Row 240. The file system has no times of birth, as NFS has none. A run's checkpoints are deleted, and then copied back from a backup.
+They get the inode numbers that they had before, and must count as pinned all the same. Those that are saved there afterwards must still
+expire."""
 import shutil
 
 from trap import SCRATCH, Folder, MiB, kept, mounted, require, require_root, run, saves, verdict, whole
@@ -23,7 +24,7 @@ with mounted("-o", "loop", disk) as place:
     shutil.copytree(home / "1", backup)
     shutil.rmtree(home)
     # Empty directories use up the numbers that come first, as any other files might.
-    for path, inode in zip((home, home / "1"), before):
+    for path, inode in zip((home, home / "1"), before, strict=True):
         spares = (place / f"spare-{path.name}-{count}" for count in range(2000))
         fits = next((spare for spare in spares if spare.mkdir() or spare.stat().st_ino == inode), None)
         require(fits, "no new directory has got the old number")

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-"""Row 182: what a version cannot read, it refuses and leaves as it is. The build that BUILD_0_2 names shares a folder with this one. It must not
-export a provisional mix, let a checkpoint expire that was copied in, or read a fill value as zeros. Its wording is its own. CONTROL=1 uses this build for both."""
+"""Row 182: what a version cannot read, it refuses and leaves as it is. The build that BUILD_0_2 names shares a folder with this one. It
+must not export a provisional mix, let a checkpoint expire that was copied in, or read a fill value as zeros. Its wording is its own.
+CONTROL=1 uses this build for both."""
 import os
 import shutil
 

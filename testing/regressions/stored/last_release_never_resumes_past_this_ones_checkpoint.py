@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-"""Rows 182 and 243. Sheaf 0.3.0 takes a later format for damage, so its `resume` would pass over such a checkpoint, and its next save would set that
-aside. Whatever this build has saved, on top of a checkpoint of 0.3.0 or of its own, 0.3.0 must get the newest or be refused."""
+"""Rows 182 and 243. Sheaf 0.3.0 takes a later format for damage, so its `resume` would pass over such a checkpoint, and its next save
+would set that aside. Whatever this build has saved, on top of a checkpoint of 0.3.0 or of its own, 0.3.0 must get the newest or be
+refused."""
 import os
 
 from saving import Model

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""Row 250. A model dies after the first of a save's closes. The library's load of the newest checkpoint and `sheaf export` must
-refuse that mix, as MPI-IO does. Only the export may have it by its number. Both must read it once it is accepted, and once its
-job has ended well."""
+"""Row 250. A model dies after the first of a save's closes. The library's load of the newest checkpoint and `sheaf export` must refuse
+that mix, as MPI-IO does. Only the export may have it by its number. Both must read it once it is accepted, and once its job has ended
+well."""
 import json
 import struct
 
