@@ -274,7 +274,14 @@ fn open_once(
                 comm.agree(Err(ErrorKind::Conflict.because(OUT_OF_REACH)))
             };
         }
-        // MPI does not say why its open has failed, so that may be a fault too.
+        // MPI does not say why its open has failed. A quota of files may be used up by the versions that are kept.
+        let lacks_room = entered.as_ref().is_err_and(|error| error.kind == ErrorKind::NoSpace);
+        let has_freed =
+            || (lacks_room || place.lacks_inodes()) && replaced::free_needed_room(place, 1) > 0;
+        if comm.any(comm.rank == 0 && has_freed()) {
+            return Ok(None);
+        }
+        // It may be a fault too.
         let is_own_fault = entered.as_ref().is_err_and(|error| error.kind == ErrorKind::Io);
         if (is_own_fault || entered.is_ok()) && setbacks.allows_a_fault() {
             setbacks.pause_after_fault();
