@@ -7,11 +7,69 @@ use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::{FileName, SheafError, Status, timeouts};
 use sheaf_net::Step;
 
+use crate::StoreClient;
 use crate::attempt::Attempt;
 use crate::context::Context;
 
 /// A file that keeps hundreds of checkpoints would otherwise find any disks tight from its first save on.
 const MOST_SAVES_FORESEEN: u64 = 3;
+
+impl Context {
+    /// Fails unless a reader may have the checkpoint of `file` that it has `opened`, however it has come by that.
+    pub(crate) async fn judge(
+        &self,
+        file: &FileName,
+        opened: &KeptCheckpoint,
+    ) -> Result<(), SheafError> {
+        if file.draft_owner().is_some() || !opened.is_provisional() {
+            return Ok(());
+        }
+        let opened = self.with_mark(opened.clone()).await?;
+        if !opened.is_in_doubt() {
+            return Ok(());
+        }
+        // The advice that goes with the newest would remove later saves.
+        match self.newest_for_readers(file).await?.filter(|it| it.attempt == opened.attempt) {
+            Some(_) => opened.check_settled(file),
+            None => opened.check_settled_as_older(file),
+        }
+    }
+
+    /// The newest checkpoint of `file`, which may be in `SHEAF_FROM`, unless its description cannot be read.
+    async fn newest_for_readers(
+        &self,
+        file: &FileName,
+    ) -> Result<Option<KeptCheckpoint>, SheafError> {
+        let record = self.backend.file(self, file).await?;
+        let Ok(Some(newest)) = record.newest() else { return Ok(None) };
+        self.with_mark(newest.clone()).await.map(Some)
+    }
+
+    /// On servers a mark is part of the record. In a folder it lies beside the description.
+    async fn with_mark(&self, mut kept: KeptCheckpoint) -> Result<KeptCheckpoint, SheafError> {
+        if let Some(folder) = self.folder() {
+            kept.mark = folder.mark_of(&kept).await?.map(Box::new);
+        }
+        Ok(kept)
+    }
+}
+
+impl StoreClient {
+    /// Fails unless a person may look at the checkpoint of `file` that they have `opened` by its number. One
+    /// that is in doubt passes only if the file's refusal names it, and then this gives its caution.
+    pub async fn judge_by_number(
+        &self,
+        file: &FileName,
+        opened: &KeptCheckpoint,
+    ) -> Result<Option<String>, SheafError> {
+        let refusal = match self.context.judge(file, opened).await {
+            Err(refusal) if refusal.status == Status::Conflict => refusal,
+            judged => return judged.map(|()| None),
+        };
+        let newest = self.context.newest_for_readers(file).await?;
+        newest.and_then(|newest| newest.caution_for(opened.number)).map(Some).ok_or(refusal)
+    }
+}
 
 impl Attempt<'_> {
     /// Opens the attempt, and gives the checkpoints that it holds.
@@ -21,8 +79,10 @@ impl Attempt<'_> {
         purpose: Purpose,
     ) -> Result<Vec<KeptCheckpoint>, SheafError> {
         let holds = self.context.backend.open(self, file, purpose).await?;
-        if purpose == Purpose::Load(None) && file.draft_owner().is_none() {
-            holds.iter().try_for_each(|newest| newest.check_settled(file))?;
+        if purpose == Purpose::Load(None) {
+            for newest in &holds {
+                self.retrying(|| self.context.judge(file, newest)).await?;
+            }
         }
         self.source = holds.last().map(|held| held.root.dir.clone()).unwrap_or_default();
         self.context.host.step(Step::Opened).await;
