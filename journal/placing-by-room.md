@@ -12,7 +12,7 @@ The measure is `testing/regressions/servers/forty_tight_servers.py`: 40 saves on
 | 2. also ask idle servers, try a full one again, count others' stripes under way | 16 of 16 saves | saves 3 to 6 failed, in three runs of four |
 | 3. also no hedge for a quiet server, and no narrower groups after a clean-up that only caught up | save 11 failed in one run of four | save 31 failed, in one run |
 
-The third is kept. It makes the bug much rarer, and **does not end it.**
+The third is commit 03380937. It makes the bug much rarer, and **does not end it.** It also made a scenario of the simulator worse, and its cost to a save was not measured. So it was taken out again.
 
 - **Ranking a nearly full server last** was the plan, and was not built. By then the room is on the slow servers, and a group can use only one stripe of each.
 - **Ranking by how full a disk is** would make a new, empty server the bottleneck of every save, also in a cluster with ample room. So the coordinator says how much is to come,

@@ -27,4 +27,4 @@ With a fifth more room, those disks took all 40 saves.
 
 **Tests.** `servers/healthy_saves_do_not_fit_in_the_guides_room` must hold, and `servers/slower_disks_leave_no_room_on_tight_servers` is expected to fail.
 
-**Since then** writers [place stripes by room](../placing-by-room.md), which makes both rarer and ends neither.
+**Still open.** On a machine with a load over 100, the script failed in two runs of three with 0.3.0. [Placing stripes by room](../placing-by-room.md) was tried.

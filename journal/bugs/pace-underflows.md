@@ -8,6 +8,6 @@
 
 **Fix.** It is halved 64 times at most, which is far below what placement tells apart.
 
-**Test.** `a_pace_does_not_underflow_in_an_idle_job`, in `crates/core/src/placement/mod.rs`.
+**Test.** `a_pace_does_not_underflow_in_an_idle_job`, in `crates/core/src/placement.rs`.
 
 **Cost.** None.

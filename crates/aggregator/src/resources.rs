@@ -87,7 +87,6 @@ impl Resources {
             parity: request.parity,
             shared_domains: request.shared_domains.clone(),
             may_narrow: request.may_narrow,
-            expected_bytes: request.expected_bytes,
             may_abandon: true,
             progress: Progress::to(move |_| counter.note_move()),
         };
@@ -122,7 +121,6 @@ impl Resources {
             .falling_back_on(request.restarting.clone())
             .with_parity(request.parity)
             .with_domains(request.shared_domains.clone())
-            .expecting(request.expected_bytes)
             .narrowing(request.may_narrow)
     }
 }

@@ -199,7 +199,7 @@ impl<'a> StrandedTask<'a> {
     }
 
     fn request_for(&self, strand: &Strand) -> RunStrand {
-        let RunTask { parity, may_narrow, expected_bytes, compression, .. } = *self.request;
+        let RunTask { parity, may_narrow, compression, .. } = *self.request;
         let (work, dir) = match *self.request.task {
             Task::Save(_) => {
                 let shared_domains = self.request.shared_domains.clone();
@@ -209,7 +209,6 @@ impl<'a> StrandedTask<'a> {
                         parity,
                         shared_domains,
                         may_narrow,
-                        expected_bytes,
                         restarting,
                         compression,
                     },

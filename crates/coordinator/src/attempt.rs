@@ -77,8 +77,6 @@ pub struct Attempt<'a> {
     pub asked_compression: Compression,
     /// The encoded list of arrays that goes with each manifest that it stores. None, unless they are set.
     pub lists: Vec<Bytes>,
-    /// On servers, how many saves like this one must fit before a checkpoint of its file expires.
-    pub saves_to_hold: u64,
     /// The highest epoch that has been granted or written under.
     pub last_epoch: Epoch,
     /// Servers that answer, but get no more writes because their syncs have failed or been late.
@@ -129,7 +127,6 @@ impl<'a> Attempt<'a> {
             copiers: None,
             asked_compression: Compression::Off,
             lists: Vec::new(),
-            saves_to_hold: 1,
             yielding,
             last_epoch,
             avoided,

@@ -11,9 +11,6 @@ use crate::StoreClient;
 use crate::attempt::Attempt;
 use crate::context::Context;
 
-/// A file that keeps hundreds of checkpoints would otherwise find any disks tight from its first save on.
-const MOST_SAVES_FORESEEN: u64 = 3;
-
 impl Context {
     /// Fails unless a reader may have the checkpoint of `file` that it has `opened`, however it has come by that.
     pub(crate) async fn judge(
@@ -110,11 +107,6 @@ impl Attempt<'_> {
         self.policy = policy.ok_or_else(unset)?;
         record.settle_keep(self.context.cluster.asked_keep, self.policy.keep);
         self.file_policy = record.policy;
-        if is_save && !self.only_revises {
-            let kept = record.checkpoints.iter().filter(|kept| kept.pin.is_none()).count();
-            let to_follow = u64::from(self.keep()).saturating_sub(kept as u64);
-            self.saves_to_hold = 1 + to_follow.min(MOST_SAVES_FORESEEN);
-        }
         let cluster = &self.context.cluster;
         let warnings = [self.policy.ignored_parity(cluster), cluster.ignored_encrypt()];
         if warnings.iter().any(Option::is_some) {

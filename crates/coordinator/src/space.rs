@@ -35,9 +35,6 @@ pub struct Cleanup {
     revoked: Arc<Mutex<BTreeSet<Epoch>>>,
     running: Option<JoinHandle<Freed>>,
     runs: u32,
-    /// Whether one more has only caught up with maintenance. That does not show a lack of room, and narrower
-    /// groups would take the room of the next save.
-    has_caught_up: bool,
     /// How many of those have stopped early, because other room had come.
     early_ends: u32,
     /// How many of those have followed waste.
@@ -56,7 +53,6 @@ impl Cleanup {
             revoked: Arc::default(),
             running: None,
             runs: 0,
-            has_caught_up: false,
             early_ends: 0,
             wasteful_runs: 0,
             has_waste: false,
@@ -120,14 +116,12 @@ impl Cleanup {
         let Some(running) = &mut self.running else { return pending().await };
         let freed = running.await;
         self.running = None;
-        let is_counted =
-            !matches!(freed, Freed::Garbage) || std::mem::replace(&mut self.has_caught_up, true);
         match freed {
-            Freed::All | Freed::Garbage => {}
+            Freed::All => {}
             Freed::PerhapsEnough => self.early_ends += 1,
             Freed::InVain(conflict) => return Err(conflict),
         }
-        self.runs += u32::from(is_counted);
+        self.runs += 1;
         if std::mem::take(&mut self.has_waste) {
             self.wasteful_runs += 1;
             self.waste_freed_at = self.context.host.now();

@@ -23,7 +23,7 @@ use sheaf_core::{AttemptId, Boot, Epoch, ObjectId, timeouts};
 use sheaf_net::InjectedBug;
 
 use crate::disk::Disk;
-use crate::format::{Checksums, Receipt, Trailer};
+use crate::format::{Receipt, Trailer};
 use crate::server::Server;
 use crate::space::room_for_stripes;
 
@@ -61,8 +61,6 @@ pub struct State {
     pub is_irregular: bool,
     /// Whether this is at least its third boot: see [`timeouts::reading_after_restarts`].
     pub keeps_restarting: bool,
-    /// Since this boot began.
-    pub bytes_written: u64,
     writes: u32,
     /// Receipts that are not yet in the file.
     pending: Vec<u8>,
@@ -219,7 +217,6 @@ impl Server {
         if let Some(reading) = state.reading(added.object) {
             reading.due.extend(added.stripes.keys());
         }
-        state.bytes_written += added.stripes.values().map(Checksums::length).sum::<u64>();
         state.writes = state.writes.saturating_add(1);
         state.add(&Receipt::Wrote { after, added });
     }

@@ -9,12 +9,9 @@
 //! them could have in progress. Near the reserve each writes one stripe at a time, to keep that small.
 
 use parking_lot::{Mutex, MutexGuard};
-use sheaf_core::AttemptId;
-use sheaf_core::message::server::{Room, ServerError};
+use sheaf_core::message::server::ServerError;
 
 use crate::disk::{DISK_DEPTH, Disk, Space};
-use crate::objects::Object;
-use crate::server::Server;
 
 /// The reserve is 1/64 of the file system, up to enough for the trailers of a 1 TB save.
 const SHARE: u64 = 64;
@@ -52,29 +49,9 @@ impl Reserve {
 
 /// This server's share of the space that stripes may still take.
 pub fn room_for_stripes(disk: &dyn Disk) -> u64 {
-    disk.space().map_or(u64::MAX, own_share)
-}
-
-impl Server {
-    /// What the writers of `attempt` are told with each stripe. This blocks.
-    pub(crate) fn room_for(&self, attempt: AttemptId) -> Option<Room> {
-        let free = own_share(self.disk.space()?);
-        let filled = self.progress_of(attempt).map_or(0, |it| it.state.lock().bytes_written);
-        Some(Room { free, filled })
-    }
-
-    /// Notes that `object` is to be deleted. If it is open, it is a revoked grant's, and its bytes are still to come.
-    pub(crate) fn note_wasted(&self, object: &Object) {
-        let wasted = object.if_open(|open| open.trailer.taken).unwrap_or(0);
-        if let Some(progress) = self.progress_of(object.id.attempt) {
-            let written = &mut progress.state.lock().bytes_written;
-            *written = written.saturating_sub(wasted);
-        }
-    }
-}
-
-fn own_share(space: Space) -> u64 {
-    space.available.saturating_sub(reserve(space)) / space.sharing.servers.max(1)
+    disk.space().map_or(u64::MAX, |space| {
+        space.available.saturating_sub(reserve(space)) / space.sharing.servers.max(1)
+    })
 }
 
 fn reserve(space: Space) -> u64 {

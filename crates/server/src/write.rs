@@ -192,7 +192,6 @@ impl Server {
             let Some(checksums) = written else { break };
             applied.fetch_add(1, Relaxed);
             *stored.lock() = object.if_open(|open| self.count(open, patch, checksums))?;
-            stored.lock().room = self.room_for(object.id.attempt);
             self.store_receipts(object.id.attempt);
             let mut counters = self.counters.lock();
             counters.bytes_written += patch.range.len();
@@ -209,7 +208,7 @@ impl Server {
         trailer.stripes.insert(patch.slot, checksums.clone());
         let added = Trailer { stripes: [(patch.slot, checksums)].into(), ..*trailer };
         self.note_written(after, added, patch.old.is_none() && patch.range.start == 0);
-        Stored { boot: self.boot, taken: trailer.taken, follows: *follows, room: None }
+        Stored { boot: self.boot, taken: trailer.taken, follows: *follows }
     }
 
     /// Gives nothing, and writes nothing, if the writer of `id` may have been fenced by now.

@@ -32,8 +32,6 @@ pub struct WriteOptions {
     pub shared_domains: Roster,
     /// Whether full servers may be worked around with narrower groups.
     pub may_narrow: bool,
-    /// See [`RunTask::expected_bytes`].
-    pub expected_bytes: u64,
     /// Whether nothing that the writer has stored is ever used, once one of its calls has been dropped.
     pub may_abandon: bool,
     /// Is told of all that is stored.
@@ -158,7 +156,6 @@ impl Storage for Arc<Servers> {
         let writer = Writer::new(self, object, options.avoid)
             .falling_back_on(options.restarting)
             .with_parity(options.parity)
-            .expecting(options.expected_bytes)
             .reporting_to(options.progress)
             .with_domains(options.shared_domains);
         Arc::new(writer.narrowing(options.may_narrow))

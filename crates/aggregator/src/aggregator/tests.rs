@@ -119,7 +119,6 @@ fn request_for(attempt: AttemptId, task: Task, goal: u64) -> RunTask {
         shared_domains: Default::default(),
         compression: Default::default(),
         may_narrow: false,
-        expected_bytes: 0,
         tries_files: false,
         format: Default::default(),
         source: String::new(),

@@ -216,7 +216,6 @@ impl Dispatch<'_, '_> {
             parity: self.attempt.policy.parity,
             shared_domains: self.attempt.policy.roster.shared_domains(),
             may_narrow: self.attempt.cleanup.has_run(),
-            expected_bytes: self.attempt.report.bytes.saturating_mul(self.attempt.saves_to_hold),
             format: self.attempt.format(),
             compression: self.attempt.compression(),
             source: self.attempt.source.clone(),

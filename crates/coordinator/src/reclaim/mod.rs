@@ -22,8 +22,6 @@ pub enum Freed {
     All,
     /// Other room has come, so a dead job's was not waited for, or a deleted file's was not taken.
     PerhapsEnough,
-    /// A first try has found room that was about to be freed anyway, such as that of an expired checkpoint.
-    Garbage,
     /// The save cannot commit, for this reason, so a dead job's room was not waited for.
     InVain(SheafError),
 }
@@ -83,12 +81,11 @@ impl Context {
         }
         let mut state = ReclaimState::default();
         self.reclaim_round(&mut state, Scope::Cluster, Duration::ZERO).await?;
-        let has_found_garbage = state.has_found_garbage;
         let own = Scope::RevokedEpochs(attempt, revoked.clone());
         self.reclaim_round(&mut state, own, Duration::ZERO).await?;
         // Waiting may take a whole lease. The next try may do without a full server, and so comes first.
         if is_first_try {
-            return Ok(if has_found_garbage { Freed::Garbage } else { Freed::All });
+            return Ok(Freed::All);
         }
         tokio::select! {
             biased;

@@ -16,8 +16,6 @@ pub struct ReclaimState {
     pub snapshot: Snapshot,
     /// Whether some server has failed to delete in the last round.
     pub(super) has_failed_deletion: bool,
-    /// Whether that round has found anything to delete.
-    pub(super) has_found_garbage: bool,
 }
 
 impl ReclaimState {
@@ -28,8 +26,7 @@ impl ReclaimState {
         scope: Scope,
     ) -> Result<(), SheafError> {
         let context = servers.context;
-        let Self { reclaimer, snapshot, has_failed_deletion, has_found_garbage } = self;
-        *has_found_garbage = false;
+        let Self { reclaimer, snapshot, has_failed_deletion } = self;
         *has_failed_deletion = false;
         reclaimer.start(scope);
         while let Some(action) = reclaimer.action() {
@@ -56,7 +53,6 @@ impl ReclaimState {
                     Event::CatalogDurable(position)
                 }
                 Action::Delete(deletion) => {
-                    *has_found_garbage |= !deletion.objects.is_empty();
                     let failed = servers.delete(deletion).await?;
                     *has_failed_deletion |= !failed.is_empty();
                     Event::Deleted { failed }

@@ -64,7 +64,7 @@ mod tests {
             let mut boots = BootsOfPart::default();
             for &(boot, taken, follows) in answers {
                 let follows = follows.map(|(boot, taken)| (Boot(boot), taken));
-                boots.note(Stored { boot: Boot(boot), taken, follows, room: None });
+                boots.note(Stored { boot: Boot(boot), taken, follows });
             }
             let (boot, bytes) = boots.claim().unwrap();
             assert_eq!(boots.has_lost_writes(), boot == MIXED_BOOTS);

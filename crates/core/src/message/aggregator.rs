@@ -51,9 +51,6 @@ pub struct RunTask {
     /// Whether full servers may be worked around with narrower groups, which take more space.
     /// Otherwise the task fails, and the coordinator first frees what it can.
     pub may_narrow: bool,
-    /// The bytes for which servers should leave room: those of the whole save, and of those that follow it
-    /// before a checkpoint expires. It is zero if that is unknown.
-    pub expected_bytes: u64,
     /// Whether a storage target may be stuck, so that each new file is tried before it gets a window.
     pub tries_files: bool,
     /// How it writes, if it writes to a folder.

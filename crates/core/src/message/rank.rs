@@ -57,7 +57,6 @@ pub enum StrandWork {
         parity: u8,
         shared_domains: Roster,
         may_narrow: bool,
-        expected_bytes: u64,
         restarting: BTreeSet<ServerId>,
         compression: Compression,
     },

@@ -104,9 +104,6 @@ pub fn winding_down(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 2
 }
 
-/// While room is tight, a writer asks an idle server for its room so often. It waits as long for the first answers.
-pub const ROOM_REPORT: Duration = Duration::from_millis(100);
-
 /// How often a server looks whether anybody can still want what its earlier boots left unsealed.
 pub fn leftover_check(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 4

@@ -147,14 +147,7 @@ impl Worker {
         self.strands.lock().retain(|_, other| other.strong_count() > 0);
         self.strands.lock().insert(id, Arc::downgrade(&strand));
         let done = match work {
-            StrandWork::Save {
-                parity,
-                shared_domains,
-                may_narrow,
-                expected_bytes,
-                restarting,
-                compression,
-            } => {
+            StrandWork::Save { parity, shared_domains, may_narrow, restarting, compression } => {
                 let format = Format::Segments;
                 let stored = strand.stored.clone();
                 let options = WriteOptions {
@@ -164,7 +157,6 @@ impl Worker {
                     parity,
                     shared_domains,
                     may_narrow,
-                    expected_bytes,
                     restarting,
                     may_abandon: true,
                     progress: Progress::to(move |bytes| _ = stored.fetch_add(bytes, Relaxed)),

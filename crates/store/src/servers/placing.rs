@@ -7,7 +7,6 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use sheaf_core::hedge::{GroupWrite, WriteAction};
 use sheaf_core::image::Stripe;
-use sheaf_core::placement::Slack;
 use sheaf_core::{ServerId, SheafError, timeouts};
 use sheaf_net::Permit;
 
@@ -126,11 +125,8 @@ async fn until_late(
         let now = host.now();
         let is_late = |(_, server): &(_, _)| placement.lock().is_late(*server, began, now);
         let has_time = |server| placement.lock().has_time(server, began, now);
-        let has_spare = || writer.choose(1, used).into_iter().all(has_time);
-        if (now >= hedge_at && has_spare() && writer.can_afford_hedge(Slack::Ample))
-            || (!awaited.is_empty()
-                && awaited.iter().all(is_late)
-                && writer.can_afford_hedge(Slack::OneServer))
+        if (now >= hedge_at && writer.choose(1, used).into_iter().all(has_time))
+            || (!awaited.is_empty() && awaited.iter().all(is_late))
         {
             return;
         }

@@ -36,7 +36,6 @@ impl Writer {
         for _ in 0..shape.parity {
             parity_permits.push(turn.reserve(footprint).await);
         }
-        self.ask_for_room().await;
         let mut placing = Placing::new(self, shape.width + shape.parity, Vec::new());
         let WriteAction::Send(mut writes) = placing.next_action()? else { return Ok(None) };
         let parity_writes = writes.split_off(shape.width);

@@ -11,15 +11,15 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use sheaf_core::durable::BootsOfPart;
 use sheaf_core::extents::Extents;
 use sheaf_core::hedge::{AfterRefusal, OutOfTouch, RefusedStripe};
 use sheaf_core::image::{Blob, Group, Part, Stripe};
-use sheaf_core::message::server::{MeasureRoom, Room, ServerError, Stored, Write};
-use sheaf_core::placement::{Demand, Slack, Ticket};
+use sheaf_core::message::server::{ServerError, Stored, Write};
+use sheaf_core::placement::Ticket;
 use sheaf_core::quorum::{Copies, Quorums};
 use sheaf_core::roster::Roster;
 use sheaf_core::{ObjectId, ServerId, SheafError, Status, timeouts};
@@ -34,9 +34,6 @@ use crate::{Progress, SegmentWriter, Untaken};
 /// What came of one request to write.
 type Answer = Result<Result<Stored, ServerError>, LinkError>;
 
-/// A server that has been full is tried again when it tells of room, but only so often. A quota does not show there.
-const MOST_REFUSALS: u32 = 3;
-
 /// What one server has been sent of the object.
 #[derive(Default)]
 struct Sent {
@@ -45,17 +42,11 @@ struct Sent {
     boots: BootsOfPart,
     /// The lasting error that it has answered with, if any. It is then sent nothing more.
     error: Option<ServerError>,
-    /// How often it has answered so.
-    refusals: u32,
     /// The bytes that it had stored when it was last [tried again](Writer::try_slow_servers_again).
     bytes_at_last_retry: u64,
 }
 
 impl Sent {
-    fn may_be_tried_again(&self) -> bool {
-        self.error == Some(ServerError::NoSpace) && self.refusals <= MOST_REFUSALS
-    }
-
     fn note_stored(&mut self, bytes: u64, stored: Stored) {
         self.bytes += bytes;
         self.boots.note(stored);
@@ -69,11 +60,9 @@ pub struct Writer {
     avoid: BTreeSet<ServerId>,
     fallback: BTreeSet<ServerId>,
     needs_fallback: AtomicBool,
-    has_asked_for_room: AtomicBool,
     parity: u8,
     shared_domains: Roster,
     may_narrow: bool,
-    expected_bytes: u64,
     groups_at_once: usize,
     sent: Mutex<BTreeMap<ServerId, Sent>>,
     out_of_touch: Mutex<OutOfTouch>,
@@ -90,11 +79,9 @@ impl Writer {
             avoid,
             fallback: BTreeSet::new(),
             needs_fallback: AtomicBool::new(false),
-            has_asked_for_room: AtomicBool::new(false),
             parity: servers.cluster.parity,
             shared_domains: Roster::default(),
             may_narrow: true,
-            expected_bytes: 0,
             groups_at_once: 1,
             sent: Mutex::default(),
             out_of_touch: Mutex::new(OutOfTouch::new(&servers.cluster)),
@@ -124,11 +111,6 @@ impl Writer {
         Self { may_narrow, ..self }
     }
 
-    /// Leaves room for so many bytes of all its attempt's writers, and for their parity.
-    pub fn expecting(self, expected_bytes: u64) -> Self {
-        Self { expected_bytes, ..self }
-    }
-
     /// Tells `progress` of each stripe that is stored.
     pub fn reporting_to(self, progress: Progress) -> Self {
         Self { progress, ..self }
@@ -146,7 +128,6 @@ impl Writer {
         // Each failure rules a server out, so this is enough unless servers keep coming back.
         let mut tries = 2 * cluster.servers.len();
         while !bytes.is_empty() {
-            self.ask_for_room().await;
             let width = self.width().await;
             let is_narrow = width < cluster.width_with(self.parity);
             if width == 0
@@ -256,78 +237,27 @@ impl Writer {
     /// Up to `count` servers that can take a stripe, in failure domains that none of `beside` is in.
     pub(super) fn choose(&self, count: usize, beside: &[ServerId]) -> Vec<ServerId> {
         let now = self.servers.host.now();
-        let is_ample = self.slack() == Slack::Ample;
         let sent = self.sent.lock();
         let out_of_touch = self.out_of_touch.lock();
-        let placement = self.servers.placement.lock();
         let usable = |server| {
-            let takes_writes = |sent: &Sent| {
-                sent.error.is_none() || sent.may_be_tried_again() && placement.has_room(server)
-            };
             let is_fallback = self.needs_fallback.load(Relaxed) && self.fallback.contains(&server);
             (is_fallback || !self.avoid.contains(&server))
-                && sent.get(&server).is_none_or(takes_writes)
+                && sent.get(&server).is_none_or(|sent| sent.error.is_none())
                 && !out_of_touch.shuns(server, now)
                 && !self.servers.is_down(server)
         };
+        let placement = self.servers.placement.lock();
         // All that the object has on a server that has lost some of it must be moved later.
         let has_restarted =
             |server| sent.get(&server).is_some_and(|sent| sent.boots.has_lost_writes());
         let is_quiet = |server| self.servers.peer(server).is_ok_and(|peer| peer.is_quiet(now));
-        // One with a long queue is quiet too, and its room may be needed.
-        let is_in_doubt = |server| is_ample && is_quiet(server) || out_of_touch.doubts(server, now);
+        let is_in_doubt = |server| is_quiet(server) || out_of_touch.doubts(server, now);
         let preferred = |server| usable(server) && !has_restarted(server) && !is_in_doubt(server);
-        let demand = Some(self.demand());
-        let chosen =
-            placement.choose_by(&self.shared_domains, demand, count, beside, preferred, now);
+        let chosen = placement.choose_by(&self.shared_domains, count, beside, preferred, now);
         if chosen.len() == count {
             return chosen;
         }
-        placement.choose_by(&self.shared_domains, demand, count, beside, usable, now)
-    }
-
-    fn demand(&self) -> Demand {
-        let parity = self.expected_bytes / self.full_width().max(1) as u64;
-        let bytes = self.expected_bytes.saturating_add(parity.saturating_mul(self.parity.into()));
-        Demand { attempt: self.object.attempt, bytes }
-    }
-
-    fn is_up(&self, server: ServerId) -> bool {
-        !self.avoid.contains(&server) && !self.servers.is_down(server)
-    }
-
-    fn slack(&self) -> Slack {
-        self.servers.placement.lock().slack(self.demand(), |server| self.is_up(server))
-    }
-
-    /// Whether a late stripe may be copied, which `needs` so much slack. A copy takes room twice, and from just
-    /// those servers that have least. A stripe whose server is down or hung fails, and goes elsewhere all the same.
-    pub(super) fn can_afford_hedge(&self, needs: Slack) -> bool {
-        self.slack() >= needs
-    }
-
-    /// While room is tight, asks the servers that tell nothing by themselves. Only the first group waits for that.
-    pub(super) async fn ask_for_room(&self) {
-        if self.slack() == Slack::Ample {
-            return;
-        }
-        let Servers { host, placement, .. } = &*self.servers;
-        let stale = placement.lock().take_rooms_to_ask(|server| self.is_up(server), host.now());
-        let ask = |server| {
-            let servers = self.servers.clone();
-            let (done, answered) = tokio::sync::oneshot::channel();
-            host.spawn(Box::pin(async move {
-                if let Some(free) = servers.ask(server, MeasureRoom).await {
-                    servers.placement.lock().note_free(server, free);
-                }
-                done.send(()).ok();
-            }));
-            answered
-        };
-        let answers = Vec::from_iter(stale.into_iter().map(ask));
-        if !self.has_asked_for_room.swap(true, Relaxed) {
-            host.timeout(timeouts::ROOM_REPORT, join_all(answers)).await;
-        }
+        placement.choose_by(&self.shared_domains, count, beside, usable, now)
     }
 
     /// Writes one stripe. Gives `None` if it has to go to another server.
@@ -351,13 +281,6 @@ impl Writer {
                 Ok(Ok(stored)) => {
                     self.out_of_touch.lock().stored(server);
                     timed.note_answer();
-                    let now = self.servers.host.now();
-                    self.servers.placement.lock().note_room(
-                        server,
-                        object.attempt,
-                        stored.room,
-                        now,
-                    );
                     self.servers.peer(server).inspect(|peer| peer.note_boot(stored.boot)).ok();
                     self.note(server, |sent| sent.note_stored(length, stored));
                     self.progress.note_stored(length);
@@ -376,7 +299,7 @@ impl Writer {
                     if error == ServerError::OutOfTouch {
                         self.servers.out_of_touch_refusals.fetch_add(1, Relaxed);
                     } else {
-                        self.note_refusal(server, error);
+                        self.note(server, |sent| sent.error = Some(error));
                     }
                 }
                 Err(error) => tracing::debug!("server {server} did not take a stripe: {error}"),
@@ -455,18 +378,6 @@ impl Writer {
             answers.extend(self.servers.peer(server).map(|peer| peer.call(request)));
         }
         answers.any(|answer| ready(matches!(answer, Ok(Ok(_))))).await
-    }
-
-    fn note_refusal(&self, server: ServerId, error: ServerError) {
-        if error == ServerError::NoSpace {
-            let (room, now) = (Some(Room { free: 0, filled: 0 }), self.servers.host.now());
-            let mut placement = self.servers.placement.lock();
-            placement.note_room(server, self.object.attempt, room, now);
-        }
-        self.note(server, |sent| {
-            sent.error = Some(error);
-            sent.refusals += 1;
-        });
     }
 
     fn note<T>(&self, server: ServerId, change: impl FnOnce(&mut Sent) -> T) -> T {

@@ -115,7 +115,7 @@ impl Disk {
                 stripes.insert((request.object, request.offset), copy);
                 let of_object = stripes.iter().filter(|((object, _), _)| *object == request.object);
                 let taken = of_object.map(|(_, stripe)| stripe.len() as u64).sum();
-                Ok(Stored { boot: Boot(1), taken, ..Stored::default() })
+                Ok(Stored { boot: Boot(1), taken, follows: None })
             })
             .on(|disk, Incoming::<Read> { request, .. }| async move {
                 disk.until_working().await;

@@ -3,8 +3,7 @@
 //! Each writer has its own *neighbourhood* of about nine more servers than a group needs. That
 //! bounds its connections and the parts of a segment, and still leaves it a choice. Within it the
 //! writer takes the servers that it expects to answer soonest, one from each failure domain. So all
-//! queues take about equally long, and a slow server gets less. Only while [room is tight](room) does it
-//! take those with the most room instead.
+//! queues take about equally long, and a slow server gets less.
 //!
 //! A second copy of a stripe takes a place in such a queue. It is sent only once the first has waited far
 //! longer than the copy would.
@@ -12,17 +11,12 @@
 //! A failure domain is *late* once the writer has waited a while for it and for no other. Only the last
 //! such domain is remembered, so that wrong guesses on a busy cluster never leave few to choose from.
 
-mod room;
-
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-pub use self::room::{Demand, Slack};
 use crate::codec::scramble;
-use crate::message::server::Room;
 use crate::roster::Roster;
-use crate::{AttemptId, Cluster, ServerId, timeouts};
+use crate::{Cluster, ServerId, timeouts};
 
 /// Servers in a neighbourhood beyond those of one group. Each adds a part to every segment.
 const SPARE_SERVERS: usize = 9;
@@ -54,10 +48,6 @@ struct Candidate {
     silent_since: Duration,
     /// Whether its pace is of the queues that there are now, and rests on enough writes.
     is_pace_believed: bool,
-    /// What it has last told of its room, and to which attempt.
-    room: Option<(AttemptId, Room)>,
-    /// When it last told of that, or was asked.
-    room_known_at: Duration,
 }
 
 impl Candidate {
@@ -105,9 +95,6 @@ pub struct Placement {
     neighbourhood: usize,
     /// The stripes in a group.
     group: usize,
-    stripe: u64,
-    /// About how many writers have a given server in their neighbourhoods.
-    writers_on_each: u64,
     /// How many writes have ended since none was in flight.
     ended_since_idle: usize,
     /// The only failure domain that has writes in flight, if there is just one, and since when.
@@ -133,18 +120,14 @@ impl Placement {
             Candidate { id: server.id, domain, retired: server.retired, ..Candidate::default() }
         });
         let group = cluster.width() + usize::from(cluster.parity);
-        let neighbourhood =
-            (group + group.min(SPARE_SERVERS)).max(2 * (2 * servers.len() / writers));
-        let writers_on_each = (writers * neighbourhood / servers.len().max(1)).clamp(1, writers);
         Self {
-            writers_on_each: writers_on_each as u64,
             candidates: candidates.collect(),
             group,
-            stripe: cluster.stripe,
             ended_since_idle: 0,
             sole_busy: None,
             late: None,
-            neighbourhood,
+            neighbourhood: (group + group.min(SPARE_SERVERS))
+                .max(2 * (2 * servers.len() / writers)),
         }
     }
 
@@ -157,31 +140,27 @@ impl Placement {
         usable: impl Fn(ServerId) -> bool,
         now: Duration,
     ) -> Vec<ServerId> {
-        self.choose_by(&Roster::default(), None, count, beside, usable, now)
+        self.choose_by(&Roster::default(), count, beside, usable, now)
     }
 
     /// As [`Self::choose`], and they share none in the cluster's own `roster` either. This writer's
-    /// cluster file may be too old to say that two servers can fail together. They leave room for the `demand`.
+    /// cluster file may be too old to say that two servers can fail together.
     pub fn choose_by(
         &self,
         roster: &Roster,
-        demand: Option<Demand>,
         count: usize,
         beside: &[ServerId],
         usable: impl Fn(ServerId) -> bool,
         now: Duration,
     ) -> Vec<ServerId> {
-        let mut ranked = self.in_service(usable);
+        let mut ranked: Vec<_> =
+            self.candidates.iter().filter(|c| !c.retired && usable(c.id)).collect();
         let near = self.neighbourhood.min(ranked.len());
         let usual = median(ranked[..near].iter().filter_map(|it| it.pace(now)));
         let step = (usual + PACE_NOISE) / STEPS_IN_PACE;
         let delay = |candidate: &Candidate| (candidate.wait(usual, now) / step).round() as u64;
-        let slack = demand.map_or(Slack::Ample, |demand| self.slack_of(&ranked, demand));
-        let late = self.late(now).filter(|_| slack > Slack::Nothing);
-        ranked[..near].sort_by_cached_key(|it| {
-            let room = Reverse((slack < Slack::Ample).then(|| self.free_stripes(it)));
-            (late == Some(it.domain), room, delay(it), it.placed)
-        });
+        let late = self.late(now);
+        ranked[..near].sort_by_cached_key(|it| (late == Some(it.domain), delay(it), it.placed));
 
         let neighbours = self.candidates.iter().filter(|candidate| beside.contains(&candidate.id));
         let mut taken: BTreeSet<_> = neighbours.map(|candidate| candidate.domain).collect();
@@ -193,73 +172,6 @@ impl Placement {
                 && taken.insert(candidate.domain)
         };
         ranked.into_iter().filter(takes_domain).map(|c| c.id).take(count).collect()
-    }
-
-    fn in_service(&self, usable: impl Fn(ServerId) -> bool) -> Vec<&Candidate> {
-        self.candidates.iter().filter(|it| !it.retired && usable(it.id)).collect()
-    }
-
-    /// How the room of the `usable` servers compares with the `demand`.
-    pub fn slack(&self, demand: Demand, usable: impl Fn(ServerId) -> bool) -> Slack {
-        self.slack_of(&self.in_service(usable), demand)
-    }
-
-    fn slack_of(&self, servers: &[&Candidate], demand: Demand) -> Slack {
-        let rooms = servers.iter().take(self.neighbourhood).map(|it| it.room);
-        room::slack(rooms, servers.len(), demand, self.stripe)
-    }
-
-    /// How many more stripes a server has room for, once those on their way have come. The other writers choose
-    /// as this one does, so each will have sent as many. One that has told nothing is to be tried.
-    fn free_stripes(&self, candidate: &Candidate) -> i64 {
-        let free = candidate.room.map_or(u64::MAX, |(_, room)| room.free) / self.stripe;
-        let under_way = u64::from(candidate.in_flight) * self.writers_on_each;
-        i64::try_from(free).unwrap_or(i64::MAX) - under_way as i64
-    }
-
-    /// Whether `server` has last told of room for several stripes.
-    pub fn has_room(&self, server: ServerId) -> bool {
-        let room = self.candidates.iter().find(|it| it.id == server).and_then(|it| it.room);
-        room.is_some_and(|(_, room)| room.free >= 2 * self.stripe)
-    }
-
-    /// Notes what `server` has told of its `room`, in an answer to `attempt`.
-    pub fn note_room(
-        &mut self,
-        server: ServerId,
-        attempt: AttemptId,
-        room: Option<Room>,
-        now: Duration,
-    ) {
-        if let Some(candidate) = self.find(server) {
-            candidate.room = Some((attempt, room.unwrap_or(Room { free: u64::MAX, filled: 0 })));
-            candidate.room_known_at = now;
-        }
-    }
-
-    /// Notes that `server` has so many bytes `free`, and nothing else.
-    pub fn note_free(&mut self, server: ServerId, free: u64) {
-        if let Some((_, room)) = self.find(server).and_then(|candidate| candidate.room.as_mut()) {
-            room.free = free;
-        }
-    }
-
-    /// The `usable` neighbours that are to be asked for their room now. One that gets no stripes for lack of room
-    /// tells nothing by itself, and would get none long after a checkpoint has been freed.
-    pub fn take_rooms_to_ask(
-        &mut self,
-        usable: impl Fn(ServerId) -> bool,
-        now: Duration,
-    ) -> Vec<ServerId> {
-        let in_service = self.candidates.iter_mut().filter(|it| !it.retired && usable(it.id));
-        let mut stale = Vec::new();
-        for candidate in in_service.take(self.neighbourhood) {
-            if candidate.in_flight == 0 && candidate.room_known_at + timeouts::ROOM_REPORT <= now {
-                candidate.room_known_at = now;
-                stale.push(candidate.id);
-            }
-        }
-        stale
     }
 
     /// Whether `server` has time for a second copy of a stripe whose group `began` then. One that has none of
@@ -377,40 +289,10 @@ mod tests {
         let rack = |first: u16| (first..first + 3).map(ServerId).collect();
         let roster = Roster([0, 3, 6, 9].map(rack).into());
         let placement = Placement::new(&cluster(12, 1), 0, 1);
-        let chosen = placement.choose_by(&roster, None, 9, &[ServerId(4)], |_| true, START);
+        let chosen = placement.choose_by(&roster, 9, &[ServerId(4)], |_| true, START);
         let mut racks: Vec<_> = chosen.iter().map(|server| server.0 / 3).collect();
         racks.sort_unstable();
         assert_eq!(racks, [0, 2, 3]);
-    }
-
-    /// How many of 200 groups of ten give a stripe to each of three slow servers of twenty, which each have
-    /// `room` for so many stripes. Nothing if a group finds too few servers.
-    fn stripes_on_slow_servers(room: u64) -> Option<u64> {
-        let cluster = cluster(20, 1);
-        let (stripe, attempt) = (cluster.stripe, crate::testing::checkpoint(1, &[]).attempt);
-        let demand = Some(Demand { attempt, bytes: 2000 * stripe });
-        let (mut placement, mut filled) = (Placement::new(&cluster, 0, 1), [0; 20]);
-        for _ in 0..200 {
-            let has_room = |server: ServerId| filled[usize::from(server.0)] < room;
-            let chosen = placement.choose_by(&Roster::default(), demand, 10, &[], has_room, START);
-            for &server in chosen.get(..10)? {
-                let ticket = placement.started(server, START);
-                let took = Duration::from_millis(if server.0 < 3 { 500 } else { 10 });
-                placement.ended(ticket, true, took);
-                let filled = &mut filled[usize::from(server.0)];
-                *filled += 1;
-                let room = Room { free: (room - *filled) * stripe, filled: *filled * stripe };
-                placement.note_room(server, attempt, Some(room), START);
-            }
-        }
-        filled[..3].iter().copied().max()
-    }
-
-    #[test]
-    fn slow_servers_get_stripes_only_as_far_as_room_requires() {
-        assert!(stripes_on_slow_servers(101).is_some());
-        assert!(stripes_on_slow_servers(112).is_some_and(|stripes| stripes < 80));
-        assert_eq!(stripes_on_slow_servers(140), Some(1));
     }
 
     #[test]
