@@ -73,6 +73,8 @@ fn every_flaw_of_the_real_code_is_caught() {
             InjectedBug::TrustsStat => continue,
             // Nothing rots in the model. The simulator catches this too.
             InjectedBug::InheritsUnread => continue,
+            // Its servers have no folders. The simulator catches these too.
+            InjectedBug::ForgetsBesideLeftover | InjectedBug::TrustsFoundFiles => continue,
             _ => unreachable!("only a folder shows {bug:?}"),
         };
         breaks(Bug::InjectedBug(bug), scenario, promise);
