@@ -20,9 +20,12 @@ if [ -z "${SHEAF_CLUSTER:-}" ]; then
     mkdir -p "$SHEAF_STORE"
 fi
 
-# One member of an array has the whole array's number as its SLURM_JOB_ID.
-job=${SLURM_ARRAY_TASK_ID:+${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID}
-job=${job:-$SLURM_JOB_ID}
+# One member of an array has the whole array's number as its SLURM_JOB_ID. The other variables may be those
+# of a job that has submitted this one, so Slurm is asked for this one's name.
+job=$SLURM_JOB_ID
+if [ -n "${SLURM_ARRAY_TASK_ID:-}" ]; then
+    job=$(squeue --noheader --array --jobs="$job" --format='%A %i' | sed -n "s/^$job //p")
+fi
 export CONTINUE_FILE=$PWD/continue.$job
 
 # Slurm sets that variable from 23.02 on. A job without a time limit has no number.
@@ -61,14 +64,16 @@ trap '' USR1 USR2
 # Rank 0 has a connection to every node that writes. Raise the limit here, and have Slurm pass it on.
 ulimit -n "$(ulimit -Hn)"
 
-# A model may also make the file `continue`. An array's members share that, so none may remove it, and
-# each goes on if any has touched it meanwhile.
-state_of_continue() { stat --format='%i %z' continue 2>/dev/null || true; }
+# A model may also make the file `continue`, which all chains in this directory share. Whoever finds it
+# renames it, and each goes on if that has happened while its model ran.
+last_continue() {
+    mv -f continue continue.seen 2>/dev/null || true
+    stat --format='%i %z' continue.seen 2>/dev/null || true
+}
 rm -f "$CONTINUE_FILE"
-if [ "$job" = "$SLURM_JOB_ID" ]; then rm -f continue; fi
-before=$(state_of_continue)
+before=$(last_continue)
 
 # The shell runs a trap only while it waits like this.
 srun --propagate=NOFILE --kill-on-bad-exit "$@" &
 wait $! || fail_unless_out_of_time
-if [ -e "$CONTINUE_FILE" ] || [ "$(state_of_continue)" != "$before" ]; then queue_again; fi
+if [ -e "$CONTINUE_FILE" ] || [ "$(last_continue)" != "$before" ]; then queue_again; fi

@@ -790,6 +790,8 @@ contains
     type(c_ptr), intent(out) :: bytes
     integer, intent(out) :: status
     logical :: has_no_gaps
+    ! CFI_type_other, as the 16 bits that gfortran has for a type.
+    integer, parameter :: NO_TYPE = 65535
     character(len=120) :: why
     integer :: failure
     status = SHEAF_OK
@@ -805,6 +807,12 @@ contains
       end if
     end if
     if (has_no_gaps) return
+    ! gfortran gives the cells of a class(*) a width of 8 bytes and no type, whatever they are.
+    if (shiftr(type_word(buffer), 48) == NO_TYPE .or. &
+        any(found%extents > 1 .and. abs(found%strides) < found%width)) then
+      status = c_refuse(job%handle, c_text("its buffer is polymorphic; pass it on within a select type"))
+      return
+    end if
     if (c_reach(found) == 0) then
       status = c_refuse(job%handle, c_text("its buffer is on a GPU; copy it to the host first"))
       return
@@ -1322,11 +1330,35 @@ contains
       call run_add_fields(this, visitor, run)
       if (this%adds /= size(this%added)) call fail(this, "its add_fields adds other variables in each run of a load")
     end do
+    if (size(this%added) > 0 .and. .not. allocated(this%failure)) call fail_if_shared(this)
     ! add_fields may have changed them. The library sees to the other variables that it has not added.
     if (size(this%added) > 0) call convert_logicals(this)
     failure = c_null_ptr
     if (allocated(this%failure)) failure = c_loc(this%failure)
   end function
+
+  ! Fails a load whose add_fields has added memory that is also lent, or added once.
+  recursive subroutine fail_if_shared(this)
+    type(array_call), intent(inout), target :: this
+    type(variable), pointer :: variables(:)
+    type(cells), allocatable :: all_cells(:)
+    integer(c_size_t) :: pair(2)
+    integer :: at
+    variables => this%layout%variables(:this%layout%length)
+    if (all(variables%origin == COPIED)) return
+    allocate(all_cells(size(variables)))
+    do at = 1, size(variables)
+      all_cells(at) = cells_of(variables(at))
+    end do
+    pair = 0
+    if (c_find_sharing(all_cells, merge(0_c_int, 1_c_int, variables%origin == COPIED), &
+        size(variables, kind=c_size_t), pair) /= SHEAF_OK) then
+      call fail(this, "it finds no memory to compare its variables")
+    else if (pair(1) /= 0) then
+      call fail(this, "its array " // name_of(variables(pair(2))) // " shares memory with " // &
+        name_of(variables(pair(1))) // ". Give each a variable of its own")
+    end if
+  end subroutine
 
   ! Gives the default logicals that were lent or added once what has been loaded for them.
   recursive subroutine convert_logicals(this)

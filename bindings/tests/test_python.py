@@ -198,12 +198,6 @@ class Python(ClusterTest):
         self.job.resume("f", {"a": padded, "b": cells[1:5]})
         assert_array_equal(cells, [0, 0, -1, -2, -3, -1, 1, 0])
 
-    def test_an_empty_list_stands_for_no_array(self):
-        self.assertRaisesRegex(sheaf.Invalid, "empty list", self.job.save, "f", 1, {"a": []})
-        self.job.save("f", 1, {"a": 1})
-        self.assertEqual(self.job.load_into("f", {"a": []}), 1)
-        self.assertRaisesRegex(sheaf.Invalid, "asks for b", self.job.load_into, "f", {"b": []})
-
     def test_python_that_runs_within_a_resume_may_call_the_job(self):
         self.job.begin_save("f", 1, {"a": 1})
 

@@ -6,7 +6,7 @@
 
 **Cause.** That member's `SLURM_JOB_ID` names the whole array.
 
-**Fix.** The script names a member by both its numbers, and gives it a file of its own in `CONTINUE_FILE`. No member removes `continue`, and each goes on if that was touched while it ran.
+**Fix.** The script names a member by both its numbers, and gives it a file of its own in `CONTINUE_FILE`. Each also goes on if any has made `continue` while it ran.
 
 **Test.** `slurm/one_member_of_an_array_requeues_all` and `members_of_an_array_take_each_others_sign`.
 

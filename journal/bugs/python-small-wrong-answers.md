@@ -6,8 +6,8 @@
 
 **Cause.** PyTorch's DLPack drops the sign. An empty list is a rank without blocks. PyTorch's `numpy()` fixes a tensor's storage.
 
-**Fix.** A negated view is refused. So is an empty list in the save of a job of one rank, or in a load from a checkpoint that lacks the name. numpy gets a tensor's memory by its address.
+**Fix.** A negated view is refused. An empty list was refused at first, where no rank had the array. That refused the resume of a model that had saved no patches on a level yet, so the guide now says what it means. numpy gets a tensor's memory by its address.
 
 **Test.** `test_python.py` and `torch_ranks.py`.
 
-**Cost.** A save in which each of several ranks gives an empty list still omits the array.
+**Cost.** None.

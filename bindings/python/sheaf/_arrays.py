@@ -101,24 +101,18 @@ def describe(arrays: Arrays, stored: Callable[[], Mapping[str, Stored]] | None =
     _native.ensure_room_for_blocks(len(listed))
     if stored is None:
         return [_plain(name, value) or _block(name, value, {}) for name, value in listed]
-    for name in without_blocks(arrays):
-        if name not in stored():
-            raise ValueError(f"it asks for {name}, which the checkpoint does not have")
-    return [_plain(name, value) or _to_fill(_block(name, value, stored())) for name, value in listed]
-
-
-def without_blocks(arrays: Arrays) -> list[str]:
-    """The names for which this rank gives an empty list."""
-    return [name for name, value in arrays.items() if isinstance(value, _LISTS) and not value]
-
-
-def _to_fill(block: NativeBlock) -> NativeBlock:
-    """The library refuses a load into shared memory, and so must know what a copy stands for."""
-    stands_for = block.staged.destinations()
-    if stands_for is None:
-        return block
-    _native.ensure_room_for_blocks(len(stands_for))
-    return block._replace(stands_for=stands_for)
+    blocks = [_plain(name, value) or _block(name, value, stored()) for name, value in listed]
+    if not any(isinstance(block, NativeBlock) and block.staged.is_copy() for block in blocks):
+        return blocks
+    # The library refuses a load into shared memory, and so must know what each copy stands for.
+    pairs = zip(blocks, listed, strict=True)
+    given = [block.staged.original if isinstance(block, NativeBlock) else value.data for block, (_, value) in pairs]
+    for at, block in enumerate(blocks):
+        if isinstance(block, NativeBlock) and block.staged.is_copy():
+            stands_for = block.staged.destinations(other for place, other in enumerate(given) if place != at)
+            _native.ensure_room_for_blocks(len(stands_for))
+            blocks[at] = block._replace(stands_for=stands_for)
+    return blocks
 
 
 def hand_back(blocks: list[Described]) -> None:

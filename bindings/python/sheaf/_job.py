@@ -19,7 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _native
-from ._arrays import Arrays, Described, Stored, describe, describe_metadata, hand_back, stored_array, without_blocks
+from ._arrays import Arrays, Described, Stored, describe, describe_metadata, hand_back, stored_array
 from ._errors import Error, Expired, Invalid, NotCommitted
 from ._metadata import Attrs, numpy_attrs
 
@@ -135,7 +135,7 @@ class Job:
         """
 
         def save() -> None:
-            self._job.save(os.fspath(file), checkpoint, self._blocks_to_save(arrays), describe_metadata(arrays, attrs))
+            self._job.save(os.fspath(file), checkpoint, describe(arrays), describe_metadata(arrays, attrs))
 
         self._together(save)
 
@@ -154,7 +154,7 @@ class Job:
         """
         before, _ = self._job.progress
         try:
-            blocks, metadata = self._blocks_to_save(arrays), describe_metadata(arrays, attrs)
+            blocks, metadata = describe(arrays), describe_metadata(arrays, attrs)
             return Saving(self._job.begin_save(os.fspath(file), checkpoint, blocks, metadata, snapshot))
         except BaseException as error:
             if self._job.progress[0] != before:
@@ -165,11 +165,6 @@ class Job:
             with suppress(Error):
                 self._job.begin_refusal(*_refusal(error))
             raise
-
-    def _blocks_to_save(self, arrays: Arrays) -> list[Described]:
-        if self.size == 1 and (names := without_blocks(arrays)):
-            raise ValueError(f"its array {names[0]} is an empty list of blocks, and no other rank has any")
-        return describe(arrays)
 
     @property
     def saving(self) -> Saving | None:

@@ -1,6 +1,7 @@
 """What a program may give as an array, and the copy that stands in for one that is not plain memory."""
 
 import itertools
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any, Literal, Protocol, TypeAlias
 
@@ -64,11 +65,15 @@ class Staged:
         """The bytes of the cells."""
         return self.cells.ravel("K").view(np.uint8).data
 
-    def destinations(self) -> list[Strided] | None:
-        """The cells that `hand_back` fills, unless a load fills them itself."""
-        if self.cells is self.original:
-            return None
-        indices = [[index] if isinstance(index, slice) else _runs(index) for index in self.interior]
+    def is_copy(self) -> bool:
+        return self.cells is not self.original
+
+    def destinations(self, others: Iterable[NDArray[Any]]) -> list[Strided]:
+        """The cells that `hand_back` fills. A map's padding, which may have many runs, is cut out only if `others` may lie in it."""
+        interior = self.interior
+        if not all(isinstance(index, slice) for index in interior) and not any(_may_share(self.original, it) for it in others):
+            interior = ()
+        indices = [[index] if isinstance(index, slice) else _runs(index) for index in interior]
         views = (self.original[index] if index else self.original for index in itertools.product(*indices))
         return [(view.ctypes.data, view.itemsize, list(zip(view.shape, view.strides, strict=True))) for view in views]
 
@@ -81,3 +86,9 @@ class Staged:
 def _runs(is_chosen: NDArray[np.bool_]) -> list[slice]:
     edges = np.flatnonzero(np.diff(is_chosen, prepend=False, append=False)).tolist()
     return [slice(first, end) for first, end in zip(edges[::2], edges[1::2], strict=True)]
+
+
+def _may_share(one: NDArray[Any], other: NDArray[Any]) -> bool:
+    # With so much work numpy is exact for any slices. Beyond it, the answer is yes.
+    work: Any = 10_000
+    return bool(np.may_share_memory(one, other, max_work=work))

@@ -1,7 +1,7 @@
 """Giving an object its state. It may keep that state in another form, so what it then gives back is compared."""
 
 import copy
-from collections.abc import Iterator, Mapping, MutableMapping
+from collections.abc import Collection, Iterator, Mapping, MutableMapping
 from typing import Any
 
 import torch
@@ -27,8 +27,26 @@ def parameters_of(holder: Any) -> dict[int, torch.Tensor]:
     return dict(enumerate(parameter for group in groups for parameter in group["params"]))
 
 
-def set_state(name: str, holder: Any, loaded: Any) -> None:
-    """Raises unless `holder` then has the tensors of `loaded`."""
+def untied(state: Any, seen: set[int]) -> Any:
+    """The same state, with a copy wherever a tensor of real numbers comes again. `set_state` sees whether the object takes both."""
+    if isinstance(state, torch.Tensor) and state.is_floating_point():
+        is_known = id(state) in seen
+        seen.add(id(state))
+        return state.detach().clone() if is_known else state
+    if isinstance(state, dict):
+        MutableMapping.update(state, {key: untied(item, seen) for key, item in state.items()})
+    return [untied(item, seen) for item in state] if type(state) is list else state
+
+
+def tensors_in(name: str, state: Any) -> dict[str, torch.Tensor]:
+    return {part: leaf for part, leaf in _leaves_in(name, state) if isinstance(leaf, torch.Tensor)}
+
+
+def set_state(name: str, holder: Any, loaded: Any, had: Collection[str]) -> None:
+    """Raises unless `holder` then has the tensors of `loaded`, and no other of those that it `had`.
+
+    Its methods may be collective. So how often they are called depends on its kind, and never on what this rank holds.
+    """
     if isinstance(holder, torch.Generator):
         holder.set_state(loaded)
         return
@@ -38,11 +56,9 @@ def set_state(name: str, holder: Any, loaded: Any) -> None:
     if isinstance(holder, Optimizer) and _gives_what_it_holds(holder):
         _undo_casts(holder, loaded)
         return
-    loss = _first_loss(name, holder, loaded)
-    if loss and isinstance(holder, Optimizer):
+    if isinstance(holder, Optimizer) and _first_loss(name, state_of(holder), loaded, ()):
         _undo_casts(holder, loaded)
-        loss = _first_loss(name, holder, loaded)
-    if loss:
+    if loss := _first_loss(name, state_of(holder), loaded, () if isinstance(holder, Optimizer) else had):
         raise ValueError(f"its {name} {loss}. If it wraps a model or an optimizer, put that itself in the state")
 
 
@@ -57,28 +73,37 @@ def _undo_casts(optimizer: Optimizer, loaded: Mapping[Any, Any]) -> None:
     for index, parameter in parameters_of(optimizer).items():
         if index in states and parameter in optimizer.state:
             # What the optimizer has added by itself stays.
-            optimizer.state[parameter].update(_on_devices_of(optimizer.state[parameter], states[index]))
+            optimizer.state[parameter].update(_uncast(optimizer.state[parameter], states[index], parameter.dtype))
 
 
-def _on_devices_of(cast: Any, loaded: Any) -> Any:
-    """`loaded`, with each tensor on the device where it is in `cast`."""
+def _uncast(cast: Any, loaded: Any, through: torch.dtype) -> Any:
+    """`loaded`, with each tensor on the device where it is in `cast`, which may have passed `through` another type."""
     if isinstance(loaded, torch.Tensor) and isinstance(cast, torch.Tensor):
-        if cast.dtype == loaded.dtype:
-            return cast
-        return loaded.to(cast.device)
+        if cast.dtype != loaded.dtype:
+            return loaded.to(cast.device)
+        # The optimizer may have converted it back. Any other change is its own, as by a hook that matches parameters by name.
+        may_be_rounded = loaded.dtype != through and through.is_floating_point and type(cast) is type(loaded)
+        is_rounded = may_be_rounded and same_bits("state", cast, loaded.to(through).to(loaded.dtype))
+        return loaded.to(cast.device) if is_rounded else cast
     if isinstance(loaded, dict) and isinstance(cast, Mapping):
         moved = copy.copy(loaded)
-        MutableMapping.update(moved, {key: _on_devices_of(cast.get(key), item) for key, item in loaded.items()})
+        MutableMapping.update(moved, {key: _uncast(cast.get(key), item, through) for key, item in loaded.items()})
         return moved
     if type(loaded) in (list, tuple) and type(cast) is type(loaded) and len(cast) == len(loaded):
-        return type(loaded)(map(_on_devices_of, cast, loaded))
+        return type(loaded)(_uncast(one, other, through) for one, other in zip(cast, loaded, strict=True))
     return loaded
 
 
-def _first_loss(name: str, holder: Any, loaded: Any) -> str | None:
-    """What `holder` lacks of the tensors that it has been given."""
-    given = dict(_tensors_in(name, loaded))
-    held = dict(_tensors_in(name, state_of(holder))) if given else {}
+def _first_loss(name: str, state: Any, loaded: Any, had: Collection[str]) -> str | None:
+    """How an object's `state` fails what it has been given."""
+    for part, leaf in _leaves_in(name, state):
+        # This is what PyTorch's optimizers make of a text. An object may change other texts on purpose.
+        if isinstance(leaf, str) and leaf.startswith("<generator object "):
+            return f"has garbled the text {part}"
+    given, held = tensors_in(name, loaded), tensors_in(name, state)
+    for part in had:
+        if part in held and part not in given:
+            return f"has kept {part}, which is no tensor in the checkpoint"
     for part, tensor in given.items():
         if (own := held.get(part)) is None:
             return f"has not taken the checkpoint's {part}"
@@ -91,10 +116,10 @@ def _first_loss(name: str, holder: Any, loaded: Any) -> str | None:
     return None
 
 
-def _tensors_in(name: str, state: Any) -> Iterator[tuple[str, torch.Tensor]]:
-    if isinstance(state, torch.Tensor):
+def _leaves_in(name: str, state: Any) -> Iterator[tuple[str, torch.Tensor | str]]:
+    if isinstance(state, torch.Tensor | str):
         yield name, state
     elif isinstance(state, Mapping | list | tuple):
         for key, item in state.items() if isinstance(state, Mapping) else enumerate(state):
-            if isinstance(item, torch.Tensor | Mapping | list | tuple):
-                yield from _tensors_in(name_of(name, key), item)
+            if isinstance(item, torch.Tensor | str | Mapping | list | tuple):
+                yield from _leaves_in(name_of(name, key), item)

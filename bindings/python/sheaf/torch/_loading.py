@@ -16,7 +16,7 @@ from .._arrays import Arrays
 from .._job import Checkpoint, Job
 from ._aliases import Filled
 from ._filling import Filling
-from ._holders import detached, parameters_of, set_state
+from ._holders import detached, parameters_of, set_state, tensors_in, untied
 from ._state import DICTIONARIES, KEYS, SEQUENCES, VERSION, VERSION_NAME, PerRank, decode, dtype_named, has_state, name_of, state_of
 
 # Puts the plain values of a part of the state in place, and gives that part.
@@ -57,7 +57,7 @@ class Loader:
                 self.keys[attribute.rpartition(KEYS)[0]].append(keys)
         # The parameter for each dictionary of an optimizer's state.
         self.parameters: dict[str, torch.Tensor] = {}
-        self.optimizer_states: set[str] = set()
+        self.modules: set[str] = set()
         self.entries = {key: self._part(name_of("", key), given, Leeway()) for key, given in self.state.items()}
         return self.filling.layout()
 
@@ -123,7 +123,9 @@ class Loader:
             raise TypeError(f"checkpoint {self.found.number} has {name} as a {kind}, so its state needs one to fill")
         into = DICTIONARIES[kind]() if given is None else given
         is_empty = given is not None and not given
-        leeway = replace(leeway, may_gain=leeway.may_gain or is_empty, may_lose=leeway.may_lose or name in self.optimizer_states)
+        # An object may wrap an optimizer. If it keeps what it should have lost, `set_state` sees that.
+        is_optimizers = leeway.may_gain and name.endswith("/state")
+        leeway = replace(leeway, may_gain=leeway.may_gain or is_empty, may_lose=leeway.may_lose or is_optimizers)
         keys = self._keys(name, into, leeway)
         for key in into.keys() - set(keys):
             if not leeway.may_lose and _must_be_filled(into[key]):
@@ -152,6 +154,8 @@ class Loader:
         tensors = {key for key, item in given.items() if _must_be_filled(item)}
         others = [keys for keys in saved if keys != own]
         is_a_stage = own in saved and all(tensors - keys and self._has_tensors(name, keys - own) for keys in others)
+        # A module's keys do not change during a run.
+        is_a_stage = is_a_stage or (name in self.modules and own in saved)
         if is_a_stage or (leeway.takes_all_keys and own == set().union(*saved)):
             return list(given)
         raise ValueError(
@@ -209,15 +213,21 @@ class Loader:
 
     def _holder(self, name: str, holder: Any, leeway: Leeway) -> Restore:
         if isinstance(holder, torch.optim.Optimizer):
-            self.optimizer_states.add(states := name_of(name, "state"))
+            states = name_of(name, "state")
             self.parameters |= {name_of(states, index): parameter for index, parameter in parameters_of(holder).items()}
         leeway = replace(leeway, may_gain=not isinstance(holder, torch.nn.Module), may_lose=False)
-        state = self._part(name, detached(state_of(holder)), leeway)
+        given = detached(state_of(holder))
+        if isinstance(holder, torch.nn.Module):
+            self.modules.add(name)
+        else:
+            given = untied(given, set())
+        had = [part for part in tensors_in(name, given) if "/state/" in part[len(name) :]] if leeway.may_gain else []
+        state = self._part(name, given, leeway)
 
         def restore() -> Any:
             loaded = state()
             self.filled.claim(name, holder, loaded)
-            set_state(name, holder, loaded)
+            set_state(name, holder, loaded, had)
             return holder
 
         return restore
