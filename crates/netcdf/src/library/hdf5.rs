@@ -42,6 +42,8 @@ pub struct Member {
     pub attributes: Vec<String>,
     /// It is no group, type or mere dimension.
     pub has_cells: bool,
+    /// It stands for a dimension.
+    pub is_scale: bool,
 }
 
 /// How a dataset is stored.
@@ -109,13 +111,15 @@ impl Calls {
                 (self.H5Aiterate2)(object.id, BY_NAME, ANY_ORDER, null_mut(), visit, to)
             })?;
             let is_dataset = (self.H5Iget_type)(object.id) == DATASET;
-            if is_dataset && (self.H5DSis_scale)(object.id) > 0 {
+            let is_scale = is_dataset && (self.H5DSis_scale)(object.id) > 0;
+            if is_scale {
                 (self.H5DSget_scale_name)(object.id, scale.as_mut_ptr().cast(), scale.len());
             }
             Ok(Member {
                 link: link.to_owned(),
                 attributes: attributes.iter().map(|it| it.to_string_lossy().into()).collect(),
                 has_cells: is_dataset && !scale.starts_with(MERE_DIMENSION),
+                is_scale,
             })
         }
     }

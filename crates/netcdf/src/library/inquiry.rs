@@ -238,13 +238,13 @@ impl Inquiry<'_> {
     }
 }
 
-/// Whether `member` has this attribute for the libraries' own use. netCDF reserves the names that start with an
-/// underscore, and the others tie HDF5's datasets to their dimensions.
+/// Whether `member` has this attribute for the libraries' own use.
 fn is_bookkeeping(attribute: &str, member: &Member) -> bool {
     match attribute {
-        "CLASS" | "DIMENSION_LIST" | "REFERENCE_LIST" => true,
-        "NAME" => member.attributes.iter().any(|it| it == "CLASS"),
-        _ => attribute.starts_with('_'),
+        "CLASS" | "NAME" | "REFERENCE_LIST" => member.is_scale,
+        "DIMENSION_LIST" | "_Netcdf4Dimid" | "_Netcdf4Coordinates" | "_nc3_strict" => true,
+        "_NCProperties" | "_IsNetcdf4" | "_SuperblockVersion" | "_Format" | "_Codecs" => true,
+        _ => ["_NCZARR", "_nczarr", "_Quantize"].iter().any(|start| attribute.starts_with(start)),
     }
 }
 

@@ -178,10 +178,9 @@ impl Stored {
         for part in self.grid.reads(window) {
             let bytes = read(&part)?;
             let mut rest = &*bytes;
-            for stretch in stretches(window, &part) {
-                let own = rest.split_off(..stretch.len() * cell).unwrap_or_default();
-                unpacked.write(stretch.start * cell, own)?;
-            }
+            unpacked.write(stretches(window, &part).map(|stretch| {
+                (stretch.start * cell, rest.split_off(..stretch.len() * cell).unwrap_or_default())
+            }))?;
         }
         Ok(unpacked)
     }

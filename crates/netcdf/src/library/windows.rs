@@ -57,13 +57,15 @@ fn leading_box(shape: &[usize], mut cells: usize, steps: &[usize]) -> Vec<usize>
 /// The stretches of `part` that lie together in `window`, in order, by the numbers of their cells there.
 pub fn stretches(window: &Slab, part: &Slab) -> impl Iterator<Item = Range<usize>> {
     let last_cut = (0..part.len()).rfind(|&axis| part[axis] != window[axis]).unwrap_or(0);
-    let lengths = (0..part.len()).map(|axis| if axis < last_cut { 1 } else { window[axis].end });
-    tiles(part.clone(), lengths.collect()).map(move |stretch| {
-        let place = |first, (own, all): (&Range<usize>, &Range<usize>)| {
-            first * all.len() + own.start - all.start
-        };
-        let first = stretch.iter().zip(window).fold(0, place);
-        first..first + cells_in(&stretch)
+    let length: usize = part[last_cut..].iter().map(Range::len).product();
+    (0..cells_in(part) / length.max(1)).map(move |mut number| {
+        let (mut first, mut stride) = (0, 1);
+        for (axis, (own, all)) in part.iter().zip(window).enumerate().rev() {
+            let count = if axis < last_cut { own.len() } else { 1 };
+            first += (own.start - all.start + number % count) * stride;
+            (number, stride) = (number / count, stride * all.len());
+        }
+        first..first + length
     })
 }
 
