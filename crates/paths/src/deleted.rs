@@ -95,12 +95,12 @@ pub fn kept_by_another(place: &Place, job: u64) -> Option<PathBuf> {
 
 /// Fails an open for reading, if these `notes` show that another job has deleted the file.
 pub fn check(place: &Place, job: u64, notes: &[Listed]) -> Result<()> {
-    let Some((number, version)) = find(place, job, notes)? else { return Ok(()) };
+    let Some((_, version)) = find(place, job, notes)? else { return Ok(()) };
     // What that job has deleted may have been in doubt. Once it is back, the next open offers the other versions.
     let mut doubt = String::new();
-    if kept::exists(place, number, Note::Whole)? {
+    if let Some(doubter) = doubt::doubter(place, notes)? {
         doubt += " It may mix two saves.";
-        for (earlier, is_certain) in doubt::kept_versions(place, number) {
+        for (earlier, is_certain) in doubt::kept_versions(place, doubter) {
             let standing = if is_certain { "is certain to be a whole save" } else { ONLY_LIKELY };
             doubt += &format!(" {} {standing}.", quoted(&earlier));
         }

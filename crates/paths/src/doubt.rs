@@ -50,6 +50,16 @@ pub fn remove(place: &Place, job: u64) -> io::Result<()> {
     trail::remove_all(place, job)
 }
 
+/// The job that has the file in doubt, by these `notes`, whether the file is there or not.
+pub fn doubter(place: &Place, notes: &[Listed]) -> io::Result<Option<u64>> {
+    for listed in notes.iter().filter(|listed| listed.note == Note::Whole) {
+        if kept::find(place, listed)?.is_some() {
+            return Ok(Some(listed.number));
+        }
+    }
+    Ok(None)
+}
+
 /// A job that has a version in doubt, and the name under which it wrote that.
 struct Doubter {
     origin: Place,

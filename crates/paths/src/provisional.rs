@@ -92,13 +92,13 @@ fn last_replaced(place: &Place, job: u64, notes: &[Listed]) -> io::Result<Option
     Ok(kept::exists(place, job, Note::Older)?.then(|| place.kept(job, Note::Older)))
 }
 
-/// The job that has deleted the file, and what it has kept. The `job`'s own comes first.
-fn find_deleted(place: &Place, job: u64, notes: &[Listed]) -> io::Result<Option<(u64, Entry)>> {
+/// What a job has kept of the file that it has deleted. The `job`'s own comes first.
+fn find_deleted(place: &Place, job: u64, notes: &[Listed]) -> io::Result<Option<Entry>> {
     let mut deletions = Vec::from_iter(notes.iter().filter(|listed| listed.note == Note::Deleted));
     deletions.sort_by_key(|listed| listed.number != job);
     for listed in deletions {
         if let Some(version) = kept::find(place, listed)? {
-            return Ok(Some((listed.number, version)));
+            return Ok(Some(version));
         }
     }
     Ok(None)
@@ -129,7 +129,7 @@ pub fn count(
     let mut edits = draft.edits.clone();
     let has_bytes = old.version()?.is_some_and(|found| found.size > 0);
     let deleted = if has_bytes { None } else { find_deleted(place, job, &notes)? };
-    let old = deleted.as_ref().map_or(old, |(_, version)| version);
+    let old = deleted.as_ref().unwrap_or(old);
     deleted.iter().for_each(|_| edits.resize(0));
 
     let mut save = recall(place, job, has_own(Note::Save), old.version()?)?;
@@ -141,9 +141,9 @@ pub fn count(
     if draft.is_update {
         save = Save::of_size(version.size);
     }
-    // A dead job may have had the file in doubt when it deleted that.
-    let inherited = deleted.as_ref().map(|(deleter, _)| place.kept(*deleter, Note::Whole));
-    let inherited = inherited.filter(|whole| as_undoubted && whole.is_file());
+    // A dead job may have had the file in doubt when it was deleted.
+    let doubter = doubt::doubter(place, &notes)?.filter(|_| as_undoubted && deleted.is_some());
+    let inherited = doubter.map(|doubter| place.kept(doubter, Note::Whole));
     save.is_undoubted_certain &= inherited.is_none();
 
     let keeps_deleted = deleted.is_some() && save.verdict() == Verdict::MayBeCutShort;
