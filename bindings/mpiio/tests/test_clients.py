@@ -23,7 +23,8 @@ class Clients(Rig):
         for mpi in MPIS:
             with self.subTest(mpi):
                 self.job(mpi, 4, self.compile(f"mpicc.{mpi}", "calls.c"))
-                kept = {"even": [1], "odd": [1], "sizes": [2, 3]}
+                # The first close of `sizes` writes nothing, so all are in doubt, and each takes the place of the last.
+                kept = {"even": [1], "odd": [1], "sizes": [3]}
                 found = self.checkpoints()
                 # Its ranks close handles of their own at the same time, so some commits may merge.
                 # One close may be kept as the last whole version, since later ones overwrite a part of it.
@@ -59,14 +60,15 @@ class Clients(Rig):
             with self.subTest(mpi):
                 client, name = self.compile(f"h5pcc.{mpi}", "hdf5.c", "-shlib"), f"{mpi}.h5"
                 self.both_ways(mpi, 4, client, name)
-                self.assertEqual(self.checkpoints()[name], [2, 3])
+                # What was kept for the doubt stays until the next commit.
+                self.assertEqual(self.checkpoints()[name], [1, 2, 3])
                 self.succeeds("h5diff", self.export(name), f"native-{name}")
 
     def test_pnetcdf(self):
         # Debian builds it for Open MPI only.
         client = self.compile("mpicc.openmpi", "pnetcdf.c", "-lpnetcdf")
         self.both_ways("openmpi", 4, client, "ocean.nc")
-        self.assertEqual(self.checkpoints(), {"ocean.nc": [2, 3]})
+        self.assertEqual(self.checkpoints(), {"ocean.nc": [1, 2, 3]})
         self.job("openmpi", 1, "ncmpidiff", self.export("ocean.nc"), "native-ocean.nc")
         native = (self.dir / "native-ocean.nc").read_bytes()
         self.assertEqual(self.export("ocean.nc").stat().st_size, len(native))

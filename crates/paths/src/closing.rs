@@ -387,6 +387,10 @@ pub fn retire_copy(place: &Place, job: u64, draft: &mut Draft) -> Result<()> {
             provisional::count(place, job, draft, &place.previous(job), (&place.file(), new))
         })
         .transpose()?;
+    // A close that is counted sees to this. One that has only made the file longer is a commit too.
+    if counted.is_none() && place.version()? != draft.base {
+        replaced::remove_all(place);
+    }
     let original = match draft.copy {
         Some(PreviousCopy::Original(version)) => Some(version),
         _ => None,
