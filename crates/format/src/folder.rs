@@ -47,15 +47,18 @@ struct PlaceSchema {
     dir_inode: u64,
     #[prost(fixed64, tag = 4)]
     dir_born: u64,
+    #[prost(fixed64, optional, tag = 5)]
+    dir_handle: Option<u64>,
 }
 
 impl From<Place> for PlaceSchema {
-    fn from(Place { home, dir }: Place) -> Self {
+    fn from(Place { home, dir, handle }: Place) -> Self {
         Self {
             home_inode: home.inode,
             home_born: home.born,
             dir_inode: dir.inode,
             dir_born: dir.born,
+            dir_handle: handle,
         }
     }
 }
@@ -65,6 +68,7 @@ impl From<PlaceSchema> for Place {
         Self {
             home: DirIdentity { inode: place.home_inode, born: place.home_born },
             dir: DirIdentity { inode: place.dir_inode, born: place.dir_born },
+            handle: place.dir_handle,
         }
     }
 }
@@ -85,7 +89,9 @@ impl Stored for Description {
 
     fn least_version(&self) -> u8 {
         let for_root = version_with([&self.checkpoint.root]);
-        if self.checkpoint.pin.is_some() { for_root.max(VERSION_WITH_PINS) } else { for_root }
+        // A reader from before pins would let a copy expire, and would take a provisional close for whole.
+        let needs_pins = self.checkpoint.pin.is_some() || self.place.is_some();
+        if needs_pins { for_root.max(VERSION_WITH_PINS) } else { for_root }
     }
 
     fn to_schema(&self) -> DescriptionSchema {

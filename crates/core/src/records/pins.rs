@@ -83,6 +83,23 @@ impl File {
         )))
     }
 
+    /// Refuses a job's going back to checkpoint `number`, if a later one may be whole and pinned for all that can
+    /// be read of it. Only a person gives such a checkpoint up.
+    pub fn check_pins_known_after(
+        &self,
+        name: &FileName,
+        number: Checkpoint,
+    ) -> Result<(), SheafError> {
+        let is_unknown = |(later, why): &&(Checkpoint, SheafError)| {
+            *later > number && why.status != Status::Corrupt
+        };
+        let Some((later, why)) = self.damaged.iter().find(is_unknown) else { return Ok(()) };
+        Err(why.status.because(format!(
+            "{name} cannot go back to checkpoint {number}, since {later} may be pinned. Nothing was removed: {}",
+            why.message
+        )))
+    }
+
     /// Whether a checkpoint has been pinned by hand since this record was `seen`.
     pub(super) fn is_pinned_since(&self, seen: &Self) -> bool {
         let mut pinned = self.checkpoints.iter().filter(|kept| kept.pin == Some(Pin::ByHand));
@@ -124,6 +141,14 @@ impl File {
             self.reclaim(&[seen.0]);
         }
         Ok(())
+    }
+
+    /// As [`Self::remove_one`], for a lack of room, which must not take one that has been pinned since it was `seen`.
+    pub fn free_one(&mut self, name: &FileName, seen: Identity) -> Result<(), SheafError> {
+        if self.checkpoints.iter().any(|kept| kept.number == seen.0 && kept.pin.is_some()) {
+            return Err(changed_during_removal(name));
+        }
+        self.remove_one(name, seen)
     }
 
     /// Whether the checkpoint that a command has `seen` is still there to be removed.
@@ -230,6 +255,15 @@ mod tests {
         assert_eq!(kept(&file), [30, 36, 37]);
         assert_eq!([20, 35].map(|number| identity(&file, number)), [Err(Status::Expired); 2]);
         assert_eq!(identity(&file, 40), Err(Status::NotCommitted));
+    }
+
+    #[test]
+    fn a_lack_of_room_takes_no_pinned_checkpoint() {
+        let mut file = ten_saves();
+        let [pinned, spare] = [60, 80].map(|it| identity(&file, it).unwrap());
+        assert_eq!(file.free_one(&file_name(), pinned).unwrap_err().status, Status::Conflict);
+        file.free_one(&file_name(), spare).unwrap();
+        assert_eq!(kept(&file), [30, 60, 90, 100]);
     }
 
     #[test]
