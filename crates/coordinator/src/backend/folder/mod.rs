@@ -32,7 +32,7 @@ use sheaf_core::{
     AttemptId, Call, Checkpoint, Epoch, FileName, ObjectId, Outcome, RunId, SheafError, Status,
     timeouts,
 };
-use sheaf_folder::{Folder, Refusal, Save, StoredDraft};
+use sheaf_folder::{Folder, Refusal, Save, Shortage, StoredDraft};
 use sheaf_net::InjectedBug;
 
 use super::{Backend, Progress, SaveIntent};
@@ -56,6 +56,8 @@ struct State {
     /// The runs that have no directory, each with the reason. Such a run is one process, which has
     /// nobody to agree with. It can read, and cannot save.
     unrecorded: BTreeMap<RunId, SheafError>,
+    /// The runs that are no job's, and only read.
+    onlookers: BTreeSet<RunId>,
     /// When each run that this process has started last showed life.
     renewed_at: BTreeMap<RunId, Duration>,
     saves: BTreeMap<AttemptId, OpenSave>,
@@ -109,6 +111,7 @@ impl InFolder {
 
     /// Has `run` write nothing at all in the folder.
     fn only_look(&self, run: RunId) {
+        self.state.lock().onlookers.insert(run);
         self.state.lock().unrecorded.insert(run, Status::Denied.because("this process only reads"));
     }
 
@@ -140,25 +143,24 @@ impl InFolder {
         evicted.map(|()| true)
     }
 
-    /// Frees the room that holds nothing of value: trash, what dead jobs have left, and overdue checkpoints.
-    /// Says whether it has searched the whole folder.
+    /// Frees trash, what dead jobs have left, overdue checkpoints, and whatever else this `shortage` allows.
     async fn free_leftovers(
         &self,
         context: &Context,
         attempt: AttemptId,
         may_wait: bool,
-    ) -> (bool, Result<(), SheafError>) {
+        shortage: Shortage,
+    ) -> Result<(), SheafError> {
         // A step that fails must not keep the others from freeing what they can.
         let mut freed = self.folder.empty_all_trash().await;
         let evicted = self.evict_if_due(context, attempt, may_wait).await;
         // This comes second, since a dead job may have had the turn. It needs a little room itself,
         // and the attempt's own writes may have taken that in an earlier round.
-        let searches = evicted != Ok(false) || self.folder.is_expiry_unfinished();
-        if searches {
-            self.folder.expire_overdue(context.cluster.folder.unwrap_or_default()).await;
+        if evicted != Ok(false) || self.folder.is_expiry_unfinished() {
+            self.folder.expire_overdue(context.cluster.folder.unwrap_or_default(), shortage).await;
             freed = freed.and(self.folder.empty_all_trash().await);
         }
-        (searches, evicted.and(freed))
+        evicted.and(freed)
     }
 
     /// The identity of checkpoint `number` of `file`, in the store itself and not in `SHEAF_FROM`.
@@ -170,7 +172,10 @@ impl InFolder {
     ) -> Result<Identity, SheafError> {
         retrying(context, || self.folder.check()).await?;
         let checkpoints = self.folder.checkpoints(file)?;
-        Ok(retrying(context, || checkpoints.find(Some(number))).await?.identity())
+        match retrying(context, || checkpoints.find(Some(number))).await {
+            Ok(found) => Ok(found.identity()),
+            Err(error) => Err(self.unless_elsewhere(context, file, error).await),
+        }
     }
 
     /// Frees the space of the save that `id` was, if it has not been committed.
@@ -226,6 +231,7 @@ impl Backend for InFolder {
             self.abandon(id, Status::PeerLost.because("its run has ended"));
         }
         self.state.lock().renewed_at.remove(&run);
+        self.state.lock().onlookers.remove(&run);
         if self.state.lock().unrecorded.remove(&run).is_none() {
             self.folder.finish_chores().await;
             self.folder.forget_run(run).await.ok();
@@ -267,14 +273,7 @@ impl Backend for InFolder {
         let held = match purpose {
             Purpose::Save(number) => self.open_save(attempt, file, Some(number)).await?,
             Purpose::Draft => self.open_save(attempt, file, None).await?,
-            Purpose::Load(number) => {
-                let mut kept = self.open_load(attempt, file, number).await?;
-                if number.is_none() && kept.is_provisional() {
-                    kept.mark =
-                        attempt.retrying(|| self.folder.mark_of(&kept)).await?.map(Box::new);
-                }
-                Some(kept)
-            }
+            Purpose::Load(number) => Some(self.open_load(attempt, file, number).await?),
             Purpose::Repair => {
                 return Err(Status::Invalid.because("a folder has no parity to repair from"));
             }
@@ -491,14 +490,11 @@ impl Backend for InFolder {
         may_wait: bool,
     ) -> Result<Freed, SheafError> {
         // A step that fails must not keep the others from freeing what they can.
-        let mut freed = match self.begun(attempt) {
+        let freed = match self.begun(attempt) {
             Ok((_, save)) => save.remove_revoked(revoked).await,
             Err(_) => Ok(()),
         };
-        let (has_searched, leftovers) = self.free_leftovers(context, attempt, may_wait).await;
-        if has_searched {
-            freed = freed.and(Box::pin(self.folder.free_set_aside()).await);
-        }
+        let leftovers = self.free_leftovers(context, attempt, may_wait, Shortage::Met).await;
         leftovers.and(freed).map(|()| Freed::All)
     }
 
@@ -567,7 +563,11 @@ impl Backend for InFolder {
         // Even a file that does not exist may have the trash of a removal that died.
         let removed = retrying(context, || self.folder.remove(name, after, &seen)).await;
         if seen == File::default() {
-            return Err(Status::NotCommitted.because(format!("there is no file {name}")));
+            let none = Status::NotCommitted.because(format!("there is no file {name}"));
+            return Err(match after {
+                Some(_) => self.unless_elsewhere(context, name, none).await,
+                None => none,
+            });
         }
         self.folder.sweep().await.ok();
         removed
@@ -604,6 +604,15 @@ impl Backend for InFolder {
     ) -> Result<(), SheafError> {
         let seen = self.identity_of(context, name, number).await?;
         retrying(context, || self.folder.remove_one(name, seen)).await
+    }
+
+    async fn free_one(
+        &self,
+        context: &Context,
+        name: &FileName,
+        seen: Identity,
+    ) -> Result<(), SheafError> {
+        retrying(context, || self.folder.free_one(name, seen)).await
     }
 
     async fn verify(
