@@ -55,6 +55,7 @@ Older entries use words that the code has since dropped:
 | [redundancy](redundancy.md) | Writers add parity and choose servers, and the coordinator has them synced. Repair is the same code |
 | [parity-width](parity-width.md) | Groups of 16+2 are the default from 19 failure domains up |
 | [storage-server](storage-server.md) | A server writes new objects with direct I/O, syncs each once, and never retries a sync |
+| [syncing-a-found-folder](syncing-a-found-folder.md) | A server syncs its folder as it starts: a few files one by one, and more by `syncfs` |
 | [bands](bands.md) | A band lists its segments once however it is cut, and a reader holds a bounded stretch of each index |
 | [layers](layers.md) | A partial save adds a layer, and compacts old ones in proportion to its size |
 | [stored-formats](stored-formats.md) | What is stored has Protocol Buffers schemas, versions and golden files |
@@ -79,6 +80,7 @@ Older entries use words that the code has since dropped:
 | [hung-disks](hung-disks.md) | A server times its own disk, and counts as paused while that hangs |
 | [failed-disks](failed-disks.md) | Each confirmation reads from the disk itself, and a probe tells a failed disk from a bad object |
 | [balance](balance.md) | Servers of uneven speed get stripes by their expected wait, and separate aggregators go by what each node has left |
+| [placing-by-room](placing-by-room.md) | Placing stripes by room made failures on tight disks rarer but did not end them, and was taken out again |
 | [lost-and-slow-servers](lost-and-slow-servers.md) | A late sync races a rebuild, and a slow disk is given few writes |
 | [rolling-restart](rolling-restart.md) | A restart costs only what that server had not sealed, which the ranks give again |
 | [stuck-targets](stuck-targets.md) | A file whose call is late is given up, and keeps no memory |
@@ -107,8 +109,10 @@ Older entries use words that the code has since dropped:
 | [undoubted-checkpoints](undoubted-checkpoints.md) | Only a checkpoint that is not in doubt counts towards `keep` |
 | [pins](pins.md) | A pin is in the checkpoint's record, and a description says in which directories it was committed |
 | [resuming](resuming.md) | The ranks try each checkpoint in turn, and the job's first save sets the damaged ones aside |
+| [deleting](deleting.md) | An error proves no damage, and Sheaf deletes only what it has read to be its own, unpinned and superseded |
 | [late-expiry](late-expiry.md) | A large checkpoint's expiry follows the outcome, and the nodes check what a save inherits |
 | [looking-first](looking-first.md) | A stored file shows at its path: flat by default, or a signpost, and a look that finds nothing asks the store |
+| [the-name-is-the-truth](the-name-is-the-truth.md) | The store answers for a path only while that has what Sheaf last put there, or nothing |
 | [flat-rights](flat-rights.md) | A flat file takes its rights as it is replaced |
 | [private-messages](private-messages.md) | The message of a failed call is kept from other users |
 | [lustre](lustre.md) | A new file's sync makes names durable, and no error chooses the less safe way |
@@ -140,6 +144,9 @@ Older entries use words that the code has since dropped:
 | [mpiio-small-calls](mpiio-small-calls.md) | Each rank gathers its writes and stores its own segments, so a write is not a commit |
 | [review-of-mpiio-rules](review-of-mpiio-rules.md) | What a tester found where provisional closes, deletes, looks and pins meet |
 | [provisional-closes](provisional-closes.md) | A close that leaves old bytes, a delete and an unfinished file all wait for the job to end well |
+| [the-mark](the-mark.md) | Closes are never added up. One that leaves old bytes marks the file, and every later close is in doubt. It replaces the phases of provisional closes |
+| [one-judge](one-judge.md) | A rank's plain open gets the checks of `MPI_File_open`, for the inode that it has opened |
+| [going-back-between-opens](going-back-between-opens.md) | A close that would inherit bytes fails if the file has gone back since its job's last open |
 | [held-writes](held-writes.md) | Collective writes stay with their ranks, as a part of the overlay that any rank can collect |
 | [mpiio-closes](mpiio-closes.md) | Every close commits, by joining its own draft a second time; the engine leaves the binding |
 | [mpiio-rules](mpiio-rules.md) | A thread in rank 0 serves the shared pointer, atomic mode and nonblocking collectives |
@@ -157,6 +164,7 @@ Older entries use words that the code has since dropped:
 | [local-cluster](local-cluster.md) | `sheaf up` has no supervisor, and keeps all that it knows in the cluster's folder |
 | [installing](installing.md) | The library is linked again for its SONAME, and the wheel has the command |
 | [commands](commands.md) | How ranks share a command, what holds a checkpoint in a folder, netCDF without its library, and the digest |
+| [netcdf-through-hdf5](netcdf-through-hdf5.md) | In an import netCDF describes the file, HDF5 gives its cells, and the two must agree |
 
 ## Checking it
 
@@ -175,7 +183,7 @@ Older entries use words that the code has since dropped:
 | [review-of-held-writes](review-of-held-writes.md) | What a tester found in held collective writes, the shared flat close, and the checks of MPI and of GPU memory |
 | [other-projects-tests](other-projects-tests.md) | The suites of HDF5, PnetCDF, netCDF, ROMIO and MPICH after held writes, and random calls on several files at once |
 | [review-of-sheets-and-snapshots](review-of-sheets-and-snapshots.md) | What a tester tried against sheets, snapshots without halos, lent cores and Python's plain blocks |
-| [changed-tests](changed-tests.md) | Which of the tests that were replaced for 0.3 became weaker |
+| [changed-tests](changed-tests.md) | Which of the tests that were changed, for 0.3 and since, became weaker |
 | [one-shim](one-shim.md) | One shim that knows operations, and a script whose fault never fired has missed |
 | [one-checker](one-checker.md) | One checker of recorded histories, and where the scenarios of two others went |
 | [fixes-before-the-rules](fixes-before-the-rules.md) | The patches between 0.2.0 and the rules that replaced many of them |

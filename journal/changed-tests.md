@@ -5,6 +5,67 @@ That build and the changes named here were steps on the way to 2622b70, and are 
 Most of the folder's checks were then [made strict again](folder-directories.md), and the end of [review 7](review-7.md) says which. The disks of `crawling` still
 take their calls in order.
 
+## A second reading of all changes since 0.3.0
+
+A language model that wrote none of them read the diff of every test that 0.3.0 and the testers' scripts had, and judged it by the rules that have changed since.
+It built nothing and ran nothing. The changes that only satisfy the linter keep their meaning.
+
+These were **loosened without need**.
+
+| test | what changed | rule | verdict |
+| --- | --- | --- | --- |
+| `few_tiny_pieces_make_a_whole_restart_read_twice`, `one_pause_makes_keepers_merge_pages_again_and_again` | They entered `open.txt`. They gave the same words for wrong bytes as for a slow restart, so their patterns excused both | none | **looser**, and now tightened. Wrong bytes have their own words |
+| `restart` in `hdf5_endings.py`, and the three scripts that use it | It accepts the file whenever a refusal speaks of an error exit | an error exit after HDF5's close leaves doubt | **looser** than the rule. Each case should say whether it is refused. A missing refusal passes, and so does a needless one |
+| `leftovers` in `test_paths.py`, `listing` and `is_only_marked` in `paths/rig.py`, and their users | They allow a mark and its two kept versions in every case | a good end leaves the mark, and deletes no kept version | **looser** than the rule. A job whose closes are all clean should still leave nothing |
+| `descriptor_of_a_late_rank_misses_the_file_in_silence` | All 15 cases may leave a replaced version, although its author names one that needs to. They also still allow a refusal which, by its author, they no longer reach | a replaced version goes at the next commit | **looser** than the rule. No other test looks for that refusal, which is in `outdated.rs` |
+| `replaced_version_goes_although_another_rank_fails`, `close_of_an_unfinished_save_destroys_the_last_one` | Their jobs write a part of a file, and now set `SHEAF_UPDATES` | such a close is in doubt | the same assertions, but **no longer with default settings**. Jobs that write the whole file would have kept those |
+| `many_small_files_break_a_servers_memory_limit` | It runs only by name, since its 80,000 saves can outlast the runner | none | **looser**. The gate never runs it |
+| `fortran_saves_a_freed_result_that_the_allocator_keeps` in `open.txt` | Its pattern is in every failure that the script can report | none | **too wide**. It also excuses a crash, and a refusal of the sound save |
+
+These ask for less or for something else, because a rule demands it.
+
+| test | what changed | rule | verdict |
+| --- | --- | --- | --- |
+| `save_of_several_opens_is_torn`, `ranks_that_save_in_turn_leave_a_mix`, `emptied_file_loses_its_previous_version` | A restart after a save's last close, or after an emptying, must now be refused. Accepting must give the save, or the earlier one must be kept | [closes are never added up](the-mark.md) | as strict |
+| `core/src/provisional/tests.rs` | The tests of the sum gave way to tests of the mark. A file that is not in doubt must have the bytes of one close | the same | stricter |
+| `save_that_begins_by_adding_a_field_gives_a_mix` | For a new file, the version to go back to may be a mix, if it is called only likely. An earlier job's save must come first | which versions are kept | **looser**, as the rule allows |
+| `save_that_grows_its_own_jobs_file_passes_for_whole`, `saving.py` | They follow the refusal's new words and commands | the same | as strict |
+| `partial_close_outlasts_its_job`, `pnetcdf_abort_removes_every_checkpoint`, `file_is_written_without_room_for_its_copy`, `is_tidy` in `paths/src/tests.rs` | A kept or replaced version outlasts the job, or an open | a good end | as strict. The scripts name what must stay |
+| `test_clients.py` | HDF5's and PnetCDF's files keep three checkpoints. A file whose first close writes nothing keeps only its newest, where it kept two | which versions are kept | as strict, but that file keeps less |
+| `close_undoes_what_a_user_cannot_repeat` | It sets `SHEAF_UPDATES`, since it is about rights | a partial close is in doubt | the same assertions |
+| `delete_before_a_save_takes_every_checkpoint` | The deleted version must outlast a shorter save, and go at a whole one | a deleted file | as strict |
+| `going_back_to_a_pinned_mix_restarts_from_it` | `SHEAF_KEEP` keeps the mix, and no pin may | no version in doubt is pinned | as strict |
+| `unfinished_hdf5_file_stays_in_sight_in_every_store` | It accepts the program's own file after an error exit, since HDF5 is linked in | a guess may refuse | **looser**, as the rule allows |
+| `ProvisionalCloses` in `test_path_crashes.py` | The old version must be readable until the rename | [the inode is judged](one-judge.md) | as strict |
+| `library_and_export_read_a_provisional_mix` | A load of the mix by its number must be refused | the same judge, by number too | as strict |
+| `stop_between_opens_passes_for_a_whole_save` | The restart reads the mix. Two whole saves must be kept | no rule can tell this history from a whole save | **looser**. It now tests a limit |
+| `model_that_clears_its_path_first_loses_its_only_restart` | The last save is lost after `unlink` or a truncating `fopen` | that is the user's deletion | **looser**. It now tests a limit |
+| `roots_edit_of_a_flat_file_destroys_the_checkpoint` | The edited checkpoint is lost, and so may be an edit whose time is set back. It must be called damaged | root can damage any byte | **looser**. It now tests a limit |
+| `io_error_in_one_checkpoint_stops_the_others` | `EIO` must give `UNAVAILABLE`, and name the way back. It has one more case | [an error is no damage](deleting.md) | stricter |
+| `spoil` in `e2e/resuming.rs` | It restores the file's time, as rot would | an edited image is never freed | the same assertions |
+| `earlier_build_and_pins`, and a test in `folder/place.rs` | An earlier build's checkpoints expire only once they are unpinned. The test of the count went with the count | what has counted as pinned stays so | **looser** about expiry, as the rule demands |
+| `earlier_build_misreads_this_ones_store` | An earlier build may say "damaged". It must export the right bytes, or ask for an upgrade | its wording is no bug | **looser** in words, and stricter in bytes |
+| `e2e/comparing.rs` | A copy in `segments` must take another fill value. A flat one must still refuse it | fill values | as strict |
+| `fortran_add_fields_that_only_loads_is_refused` | The load may be refused, if the advice mends the program | destinations that share memory are refused | **looser**, as the rule demands. The module cannot tell this model from one that loses a field |
+| `refresh` in `copies.f90` | A static work array must be copied back, or the load must be refused | a load is exact, or refused | reversed. The guide had promised that no copy back is needed |
+| `healthy_saves_do_not_fit_in_the_guides_room` | It had to hold in 0.3.0, and is now in `open.txt` as failing sometimes. Its developer saw [0.3.0 fail it too](placing-by-room.md), on a busy machine | an open bug's test is expected to fail | **looser**. Until that bug is fixed, the gate cannot tell if it gets worse |
+| `golden.rs` | `file-grown`, `file-provisional` and `description-placed` are only decoded. New files hold what is written now | earlier builds must refuse | as strict |
+
+These are as strict or stricter, and need no rule.
+
+| test | what changed |
+| --- | --- |
+| `ranks_disagree_on_when_to_stop` | All survivors must fail in the same step |
+| `h5py_close_after_an_exception_loses_the_previous_version` | The restart must be refused, and its command must bring the save back |
+| `fortran_resume_mixes_two_checkpoints` | The model must never be handed the damaged checkpoint's cells |
+| `larger_keep_lets_an_earlier_builds_archive_expire`, `directory_of_deleted_restarts_cannot_be_removed`, the tests in `records/set_aside.rs` and `signpost.rs` | They have more cases |
+| the tests in `reclaim/silent.rs` | The waiting save now ends a dead attempt itself, after 31 s. The case that gives up after 34 s has the long lease that its name speaks of |
+| `late_seeds.rs` | Its two seeds were expected to fail. Two scripted scenarios replace them, and must hold in 200 and 50 seeds. The old seeds are no longer named |
+| the test in `netcdf/src/slabs.rs` | It went with the slabs. The windows that replace them have their own |
+| `rotator.c` | A barrier lets rank 0 give its reason before another rank aborts |
+| `open.txt` | Three scripts have left it, and must hold. Of its 28 new lines, 27 are for scripts that 0.3.0 did not have. Six of those show their bug only sometimes, so they may also pass |
+| `regressions/run` | A script that hangs has a verdict of its own, which no pattern excuses |
+
 ## A second reading of all changes since 5ba9d2ef
 
 A language model that wrote none of them read the diff of every test that 5ba9d2ef had, and judged it by the rules that have changed. Where this says "run", it used a build of c6736868.
