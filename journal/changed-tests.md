@@ -15,12 +15,12 @@ These were **loosened without need**.
 | test | what changed | rule | verdict |
 | --- | --- | --- | --- |
 | `few_tiny_pieces_make_a_whole_restart_read_twice`, `one_pause_makes_keepers_merge_pages_again_and_again` | They entered `open.txt`. They gave the same words for wrong bytes as for a slow restart, so their patterns excused both | none | **looser**, and now tightened. Wrong bytes have their own words |
-| `restart` in `hdf5_endings.py`, and the three scripts that use it | It accepts the file whenever a refusal speaks of an error exit | an error exit after HDF5's close leaves doubt | **looser** than the rule. Each case should say whether it is refused. A missing refusal passes, and so does a needless one |
-| `leftovers` in `test_paths.py`, `listing` and `is_only_marked` in `paths/rig.py`, and their users | They allow a mark and its two kept versions in every case | a good end leaves the mark, and deletes no kept version | **looser** than the rule. A job whose closes are all clean should still leave nothing |
-| `descriptor_of_a_late_rank_misses_the_file_in_silence` | All 15 cases may leave a replaced version, although its author names one that needs to. They also still allow a refusal which, by its author, they no longer reach | a replaced version goes at the next commit | **looser** than the rule. No other test looks for that refusal, which is in `outdated.rs` |
-| `replaced_version_goes_although_another_rank_fails`, `close_of_an_unfinished_save_destroys_the_last_one` | Their jobs write a part of a file, and now set `SHEAF_UPDATES` | such a close is in doubt | the same assertions, but **no longer with default settings**. Jobs that write the whole file would have kept those |
+| `restart` in `hdf5_endings.py`, and the three scripts that use it | It accepts the file whenever a refusal speaks of an error exit | an error exit after HDF5's close leaves doubt | **was looser** than the rule, and is now tightened. Each case says whether its restart is refused, and a missing or needless refusal fails it. Two cases are refused, and so is the export of `own.raw` before it is accepted |
+| `leftovers` in `test_paths.py`, `listing` and `is_only_marked` in `paths/rig.py`, and their users | They allow a mark and its two kept versions in every case | a good end leaves the mark, and deletes no kept version | **was looser** than the rule, and is now tightened. Each user says whether it has a close that is not clean, and `leftovers` takes those files' names. All others must leave nothing |
+| `descriptor_of_a_late_rank_misses_the_file_in_silence` | All 15 cases may leave a replaced version, although its author names one that needs to. They also still allow a refusal which, by its author, they no longer reach | a replaced version goes at the next commit | **was looser** than the rule. Now only that case may leave the version, and the one whose saves are all clean must leave nothing. **Still** no test demands that refusal, which is in `outdated.rs` |
+| `replaced_version_goes_although_another_rank_fails`, `close_of_an_unfinished_save_destroys_the_last_one` | Their jobs write a part of a file, and now set `SHEAF_UPDATES` | such a close is in doubt | **had left the default settings**, and are restored. Their jobs write the whole file without `SHEAF_UPDATES`, and the same versions must stay and go |
 | `many_small_files_break_a_servers_memory_limit` | It runs only by name, since its 80,000 saves can outlast the runner | none | **looser**. The gate never runs it |
-| `fortran_saves_a_freed_result_that_the_allocator_keeps` in `open.txt` | Its pattern is in every failure that the script can report | none | **too wide**. It also excuses a crash, and a refusal of the sound save |
+| `fortran_saves_a_freed_result_that_the_allocator_keeps` in `open.txt` | Its pattern is in every failure that the script can report | none | **was too wide**, and is now tightened. The script exports both saves, and the pattern excuses only a report in which every entry is a save of wrong cells. A crash, a refused or wrong save of the variable, and a freed result that is saved with the right cells each fail the run |
 
 These ask for less or for something else, because a rule demands it.
 

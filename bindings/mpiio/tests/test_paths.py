@@ -17,11 +17,12 @@ NO_ROOM_FOR_A_DRAFT = "n" * 210
 class PathRig(Rig):
     has_paths = True
 
-    def leftovers(self):
-        """All that the layer has left, its directories included, but for a marked file's mark and what its settled doubt has kept."""
+    def leftovers(self, *marked):
+        """All that the layer has left, its directories included. The `marked` files have had a close that was not clean, so they
+        may have a mark, and what its settled doubt has kept."""
         tops = list(self.dir.rglob("sheaf-incomplete"))
         left = {path for top in tops for path in [top, *top.rglob("*")]}
-        for mark in self.dir.rglob("sheaf-incomplete/.*/*.marked"):
+        for mark in [it for name in marked for it in self.dir.rglob(f"sheaf-incomplete/.{name}/*.marked")]:
             notes, top = mark.parent, mark.parent.parent
             left -= {top, notes, mark, mark.with_suffix(".whole"), mark.with_suffix(".likely")}
             left -= {top / f"{notes.name[1:]}.{mark.stem}.{kind}" for kind in ("older", "likely")}
@@ -38,10 +39,11 @@ class PathRig(Rig):
 
 
 class Clients(PathRig):
-    def both_ways(self, mpi, client, name):
+    def both_ways(self, mpi, client, name, marked=()):
+        """The file is among the `marked` if the client opens it again, and changes a part."""
         native = self.job(mpi, 4, client, f"native-{name}", preload=False)
         self.assertEqual(self.job(mpi, 4, client, name), native)
-        self.assertEqual(self.leftovers(), [])
+        self.assertEqual(self.leftovers(*marked), [])
 
     def test_every_datatype_constructor(self):
         for mpi in MPIS:
@@ -50,12 +52,12 @@ class Clients(PathRig):
 
     def test_hdf5(self):
         for mpi in MPIS:
-            self.both_ways(mpi, self.compile(f"h5pcc.{mpi}", "hdf5.c", "-shlib"), mpi)
+            self.both_ways(mpi, self.compile(f"h5pcc.{mpi}", "hdf5.c", "-shlib"), mpi, marked=MPIS)
             self.succeeds("h5diff", mpi, f"native-{mpi}")
 
     def test_pnetcdf_linked_in_either_way(self):
         for library in ["-lpnetcdf", "-l:libpnetcdf.a"]:
-            self.both_ways("openmpi", self.compile("mpicc.openmpi", "pnetcdf.c", library), "ocean.nc")
+            self.both_ways("openmpi", self.compile("mpicc.openmpi", "pnetcdf.c", library), "ocean.nc", marked=["ocean.nc"])
             self.succeeds("cmp", "ocean.nc", "native-ocean.nc")
             self.succeeds("rm", "ocean.nc", "native-ocean.nc")
 
@@ -72,13 +74,13 @@ class Clients(PathRig):
     def test_several_handles_on_one_file(self):
         for mpi in MPIS:
             self.job(mpi, 4, self.compile(f"mpicc.{mpi}", "path_handles.c"))
-            self.assertEqual(self.leftovers(), [])
+            self.assertEqual(self.leftovers("each", "last", "seen", "kept", "header"), [])
             self.succeeds("rm", "each", "last", "seen", "kept", "header", "deferred")
 
     def test_each_kind_of_call_can_be_the_first_on_a_file_that_exists(self):
         for mpi in MPIS:
             self.job(mpi, 4, self.compile(f"mpicc.{mpi}", "first_access.c"))
-            self.assertEqual(self.leftovers(), [])
+            self.assertEqual(self.leftovers("first"), [])
 
     def test_nonblocking_calls_of_tiny_pieces_by_five_ranks(self):
         if self.mounts:
@@ -96,7 +98,8 @@ class Clients(PathRig):
         self.job("openmpi", 2, self.compile("mpicc.openmpi", "many_opens.c", "-pthread"), "threads")
         if not self.mounts:
             self.job("mpich", 2, self.compile("mpicc.mpich", "many_opens.c", "-pthread"), "files")
-        self.assertEqual(self.leftovers(), [])
+        # The eight threads' closes write nothing.
+        self.assertEqual(self.leftovers("file-[0-7]"), [])
 
     def test_writing_files_that_have_no_communicator_of_their_own(self):
         self.job("mpich", 2, self.compile("mpicc.mpich", "many_opens.c", "-pthread"), "writes")
@@ -184,7 +187,7 @@ class Promises(Writers):
         self.write("moved", "d", 4, 2)
         self.assertEqual((self.dir / "moved").read_text(), "bbaadd again")
         self.assertEqual((self.file.read_text(), self.file.stat().st_nlink), ("cc", 1))
-        self.assertEqual(self.leftovers(), [])
+        self.assertEqual(self.leftovers("state", "moved"), [])
 
     def test_a_reader_keeps_the_version_that_it_opened(self):
         self.file.write_text("before")
@@ -306,7 +309,7 @@ class Promises(Writers):
         job, _ = self.begin("state", "a", 0, 2)
         self.assertEqual([copy.read_text() for copy in self.dir.glob("sheaf-incomplete/state.*.previous")], ["before"])
         self.assertEqual(self.close(job), {"success"})
-        self.assertEqual((self.file.read_text(), self.leftovers()), ("aafore", []))
+        self.assertEqual((self.file.read_text(), self.leftovers("state")), ("aafore", []))
         self.assertTrue(self.file.samefile(self.dir / "twin"))
 
     def test_removing_empty_directories_does_not_disturb_an_open_file(self):

@@ -60,11 +60,24 @@ def holds_its_cells(folder, count):
 
 
 def accepted_results(heaps, sizes):
-    """The sizes and heaps with which freed_result.f90 is not refused its first save, or is refused its second."""
+    """The sizes and heaps with which freed_result.f90 is not refused its first save, or is refused its second, and what it does."""
     model, wrong = build("gfortran", HERE / "freed_result.f90"), []
     for heap in heaps:
         for cells in sizes:
-            done = attempt(model, cells, **Folder().env, **HEAPS[heap])
-            if done.stdout.split() != [str(INVALID), str(OK)]:
-                wrong.append(f"{cells} cells with {heap}: {' '.join(done.stdout.split()) or done.returncode}")
+            folder = Folder()
+            done = attempt(model, cells, **folder.env, **HEAPS[heap])
+            statuses = done.stdout.split()
+            if done.returncode or statuses not in ([str(INVALID), str(OK)], [str(OK)] * 2):
+                wrong.append(f"{cells} cells with {heap}: statuses {statuses}, exit status {done.returncode}")
+            elif warm_cells(folder, 2) != cells:
+                wrong.append(f"{cells} cells with {heap}: the variable's save differs")
+            elif statuses[0] == str(OK):
+                # The first save also has a variable of two cells.
+                wrong.append(f"{cells} cells with {heap}: saved {'right' if warm_cells(folder, 1) == cells + 2 else 'wrong'} cells")
     return wrong
+
+
+def warm_cells(folder, checkpoint):
+    """How many cells of a checkpoint of freed_result.f90 have the value that it gives to all."""
+    require(folder.sheaf("export", "f", SCRATCH / "out", "--checkpoint", checkpoint).returncode == 0, "the export failed")
+    return np.count_nonzero(np.fromfile(SCRATCH / "out") == 280)

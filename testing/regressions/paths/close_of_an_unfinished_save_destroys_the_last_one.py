@@ -6,7 +6,7 @@ from pathlib import Path
 from in_place import linked, old_versions
 from rig import SCRATCH, Mpi, folder, program, require, runs, verdict
 
-SAVE = "open,0,world,w,rst write,0,a,0,2 close,0"
+SAVE = "open,0,world,w,rst write,0,a,0,8 close,0"
 SOURCE = """
 #include <mpi.h>
 #include <stdlib.h>
@@ -17,7 +17,7 @@ int main(int count, char **words) {
     MPI_Init(&count, &words);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_File_open(MPI_COMM_WORLD, "rst", MPI_MODE_RDWR, MPI_INFO_NULL, &file);
-    MPI_File_write_at(file, rank, "a", 1, MPI_BYTE, MPI_STATUS_IGNORE);
+    MPI_File_write_at(file, rank * 3, "aaaa", rank < 4 ? 3 : 4, MPI_BYTE, MPI_STATUS_IGNORE);
     MPI_File_close(&file);
     MPI_Finalize();
     /* The rank that fails is the last to end. */
@@ -38,12 +38,12 @@ def expect(case: str, where: Path, file: str, replaced: list[str]) -> None:
 for make in [lambda: folder(rst=b"o" * 16), linked]:
     for failing, replaced in [(-1, []), (0, ["o16"]), (3, ["o16"]), (4, ["o16"])]:
         where = make()
-        require(not Mpi("mpich", 5, where, [client, failing], SHEAF_UPDATES="rst").wait(200).hung, "the job hung")
-        expect(f"rank {failing} exits with 1", where, "a5o11", replaced)
+        require(not Mpi("mpich", 5, where, [client, failing]).wait(200).hung, "the job hung")
+        expect(f"rank {failing} exits with 1", where, "a16", replaced)
     where = make()
-    Mpi("mpich", 2, where, f"{SAVE} {SAVE.replace(',a,', ',b,')} barrier crash", SHEAF_UPDATES="rst").wait(200)
-    expect("a crash after two saves", where, "b4o12", ["a4o12"])
+    Mpi("mpich", 2, where, f"{SAVE} {SAVE.replace(',a,', ',b,')} barrier crash").wait(200)
+    expect("a crash after two saves", where, "b16", ["a16"])
     for mode in "rw":
         require(Mpi("mpich", 1, where, f"open,0,world,{mode},rst close,0").wait(200).is_clean, "the restart failed")
-        expect(f"a restart with the mode {mode}", where, "b4o12", ["a4o12"])
+        expect(f"a restart with the mode {mode}", where, "b16", ["a16"])
 verdict(not wrong, "; ".join(wrong) or "the replaced version stayed just as long as it should")

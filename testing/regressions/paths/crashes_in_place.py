@@ -3,7 +3,8 @@ from in_place import move_copy_back
 from rig import Mpi, folder, is_only_marked, require, runs
 
 TOGETHER = "01/open,0,pair,w,rst 01/resize,0,0 01/write,0,a,0,8", "01/close,0"
-APART = "01/open,0,self,wc,rst barrier 0/put,0,a,0,8 0/close,0 barrier 1/put,0,a,8,4", "1/put,0,a,12,4 1/close,0"
+OPEN_APART = "01/open,0,self,wc,rst"
+APART = f"{OPEN_APART} barrier 0/put,0,a,0,8 0/close,0 barrier 1/put,0,a,8,4", "1/put,0,a,12,4 1/close,0"
 
 
 def usual():
@@ -20,8 +21,8 @@ def wrong_outcomes(cases):
     wrong = []
     for case, (make, faults, (start, end), due) in cases.items():
         save(where := make(), faults, f"{start} {end}")
-        # A save in several opens leaves its mark, and what was kept for its doubt.
-        is_tidy = not (where / "sheaf-incomplete").exists() or is_only_marked(where)
+        # A save in several opens leaves its mark, and what was kept for its doubt. Each close of the others writes the whole file.
+        is_tidy = not (where / "sheaf-incomplete").exists() or (start.startswith(OPEN_APART) and is_only_marked(where))
         if runs(where / "rst") != "a16" or not is_tidy:
             wrong.append(f"{case}: a whole save left {runs(where / 'rst')} among {[path.name for path in where.rglob('*')]}")
         save(where := make(), faults, f"{start} barrier crash")

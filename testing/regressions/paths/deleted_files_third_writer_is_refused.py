@@ -10,7 +10,7 @@ def outcome(flavour, sync, sheaf):
     saves = " ".join(f"open,2,world,w,latest write,2,{letter},4,2 {sync} close,2 getall,1,0,16" for letter in "bc")
     steps = f"open,0,world,w,rst open,1,world,r,rst write,0,a,0,4 close,0 barrier 0/delete,rst barrier {saves} close,1"
     job = Mpi(flavour, 2, where, steps, sheaf).wait(200)
-    return job.errors, job.outcomes("getall"), {name: (where / name).is_file() and runs(where / name) for name in listing(where)}
+    return job.errors, job.outcomes("getall"), {name: (where / name).is_file() and runs(where / name) for name in listing(where, marks=True)}
 
 
 require(outcome("mpich", "", True) == outcome("mpich", "", False), "the control went wrong")

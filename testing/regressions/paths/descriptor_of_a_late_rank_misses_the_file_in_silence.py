@@ -11,12 +11,16 @@ BEGIN = "1/open,0,self,wc,rst 1/put,0,a,0,4"
 SAVE = f"{BEGIN} 1/close,0 barrier"
 LATE = "0/open,0,self,w,rst"
 PUT = "0/fput,1,d,8,4"
+# Each save writes all of a new file. In the other cases one leaves old bytes, which marks the file.
+ALL_CLEAN = f"1/delete,rst {SAVE} {SAVE} {SAVE} {LATE} {PUT} 0/close,0"
+# Its last close writes less than the one before, so the replaced version stays until the next commit.
+SHORTER_CLOSE = f"{SAVE} open,0,world,w,rst {PUT} close,0"
 MAY_FAIL = [
     f"{BEGIN} barrier {LATE} barrier 1/close,0 barrier {PUT} 0/close,0",
     f"{BEGIN} barrier {LATE} barrier close,0 barrier {PUT}",
     f"{BEGIN} barrier 0/open,0,self,r,rst barrier close,0 barrier 0/fget,1,0,8",
     f"{SAVE} {LATE} {PUT} 0/close,0",
-    f"{SAVE} open,0,world,w,rst {PUT} close,0",
+    SHORTER_CLOSE,
     f"{SAVE} {PUT} 0/fclose,1 {LATE} 0/close,0",
     f"{SAVE} {SAVE} {SAVE} {LATE} {PUT} 0/close,0",
     f"{SAVE} " * 20 + f"{LATE} {PUT} 0/close,0",
@@ -28,7 +32,7 @@ MUST_WORK = [
     f"0/fclose,1 barrier {BEGIN} 1/open,2,self,r,rst 1/close,0 {SAVE} 1/close,2 {SAVE}",
     f"0/fclose,1 barrier {SAVE} {SAVE} 0/fopen,1,rst {LATE} {PUT} 0/close,0",
     f"{SAVE} 0/fclose,1 {LATE} 0/put,0,b,4,4 0/close,0",
-    f"1/delete,rst {SAVE} {SAVE} {SAVE} {LATE} {PUT} 0/close,0",
+    ALL_CLEAN,
     f"{SAVE} 1/delete,rst {SAVE} {LATE} {PUT} 0/close,0",
 ]
 NO_LEASES = shim(HERE / "no_leases.c")
@@ -36,13 +40,12 @@ MPIS = ["mpich", "ompio"]
 
 
 def problem(flavour: str, steps: str) -> str | None:
-    outcomes = []
+    outcomes, kept = [], [".replaced"] if steps == SHORTER_CLOSE else []
     for sheaf in [False, True]:
         where = folder(rst=b"o" * 16)
         job = Mpi(flavour, 2, where, f"0/fopen,1,rst barrier {steps}", sheaf, preload=[NO_LEASES]).wait(300)
         require(not job.hung and (sheaf or job.is_clean), f"{steps}: {job}")
-        # After a close that has written less than the one before, the replaced version stays until the next commit.
-        outcomes.append((job.is_clean, job.outcomes("fget"), runs(where / "rst"), listing(where, ".replaced")))
+        outcomes.append((job.is_clean, job.outcomes("fget"), runs(where / "rst"), listing(where, *kept, marks=steps != ALL_CLEAN)))
     is_refused = "ERR_FILE_IN_USE" in job.outcomes("open") and "Close that descriptor" in job.err and runs(where / "rst") == "a4o12"
     if outcomes[0] == outcomes[1] or (is_refused and steps in MAY_FAIL):
         return None

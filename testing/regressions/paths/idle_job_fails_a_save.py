@@ -16,7 +16,7 @@ def start_idle(first: str) -> tuple[Path, Path, Mpi]:
 
 
 def judge(where: Path, idle: Mpi, saver: Mpi) -> None:
-    if not (idle.is_clean and saver.is_clean and runs(where / "rst") == "a4o4" and listing(where) == ["rst"]):
+    if not (idle.is_clean and saver.is_clean and runs(where / "rst") == "a4o4" and listing(where, marks=True) == ["rst"]):
         wrong.append(f"the save: {saver}, the file is {runs(where / 'rst')}, the folder has {os.listdir(where)}")
 
 

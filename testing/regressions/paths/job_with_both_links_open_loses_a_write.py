@@ -19,7 +19,7 @@ for steps, (flavour, is_covered) in itertools.product(CASES, [("mpich", False), 
     (where / "other").mkdir()
     os.link(where / "rst", where / "other/latest")
     job = Mpi(flavour, 2, where, steps, paths=where if is_covered else where / "rst").wait()
-    found = (job.outcomes("get"), runs(where / "rst"), (where / "rst").samefile(where / "other/latest"), listing(where))
+    found = (job.outcomes("get"), runs(where / "rst"), (where / "rst").samefile(where / "other/latest"), listing(where, marks=True))
     if not job.is_clean or found != (["=a4b4"], "a4b4o8", True, ["other", "rst"]):
         wrong.append(f"{flavour}, {steps}: {job}, {found}")
 verdict(not wrong, "; ".join(wrong) or "both names were one file")

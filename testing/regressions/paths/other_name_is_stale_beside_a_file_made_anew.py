@@ -11,7 +11,7 @@ def outcome(closes, sheaf):
     where = folder(rst=b"o" * 16)
     os.link(where / "rst", where / "latest")
     job = Mpi("mpich", 2, where, f"{STEPS} {closes}", sheaf).wait(200)
-    return job.errors, job.outcomes("get"), {name: (where / name).is_file() and runs(where / name) for name in listing(where)}
+    return job.errors, job.outcomes("get"), {name: (where / name).is_file() and runs(where / name) for name in listing(where, marks=True)}
 
 
 both = [(outcome(closes, True), outcome(closes, False)) for closes in ["close,0 close,2 close,1", "close,1 close,2 close,0"]]

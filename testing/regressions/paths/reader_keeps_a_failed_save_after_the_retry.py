@@ -23,5 +23,5 @@ for ranks in 1, 2:
         verdict(False, f"with {ranks} ranks, what the reader gets, and the file after the descriptor's write: {found}")
 
 between = after_a_failed_sync(2, f"1/fopen,1,rst {FIRST} 1/fput,1,c,16,4 barrier {SECOND} 1/fclose,1")
-found = [runs(between.where / "rst"), listing(between.where)]
+found = [runs(between.where / "rst"), listing(between.where, marks=True)]
 verdict(found == ["b8a2o6c4", ["rst"]], f"after a write between the saves, the file and its folder: {found}")

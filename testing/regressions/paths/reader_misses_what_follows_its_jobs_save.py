@@ -23,7 +23,7 @@ def outcome(flavour, steps, sheaf):
     where = folder(rst=b"o" * 16)
     os.link(where / "rst", where / "latest")
     job = Mpi(flavour, 2, where, f"{OPENS} {steps} close,1", sheaf).wait(200)
-    return job.is_clean, job.lines, {name: (where / name).is_file() and runs(where / name) for name in listing(where)}
+    return job.is_clean, job.lines, {name: (where / name).is_file() and runs(where / name) for name in listing(where, marks=True)}
 
 
 def wrong(flavour):

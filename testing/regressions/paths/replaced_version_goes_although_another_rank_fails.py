@@ -26,7 +26,7 @@ int main(int count, char **words) {
     MPI_Comm_split(MPI_COMM_WORLD, rank < 2 ? 0 : rank, 0, &comm);
     if (rank < 2 || rank == 3) {
         MPI_File_open(comm, rank < 2 ? "sea/rst" : "ice/rst", MPI_MODE_RDWR, MPI_INFO_NULL, &file);
-        MPI_File_write_at(file, rank % 3, "a", 1, MPI_BYTE, MPI_STATUS_IGNORE);
+        MPI_File_write_at(file, rank % 3 * 8, "aaaaaaaaaaaaaaaa", rank < 2 ? 8 : 16, MPI_BYTE, MPI_STATUS_IGNORE);
         MPI_File_close(&file);
     }
     MPI_Barrier(MPI_COMM_WORLD);
@@ -51,8 +51,8 @@ def problem(flavour: str, how: str, failing: int) -> str | None:
         home.mkdir()
         (home / "rst").write_bytes(b"o" * 16)
     settings = {"SHEAF_EVERY_RANK": 1} if how == "setting" else {}
-    job = Mpi(flavour, 5, where, [CLIENTS[flavour], failing, how], SHEAF_UPDATES="rst", **settings).wait(200)
-    require(not job.hung and [runs(home / "rst") for home in homes] == ["a2o14", "a1o15"], f"{flavour}, {how}: {job}: {job.err}")
+    job = Mpi(flavour, 5, where, [CLIENTS[flavour], failing, how], **settings).wait(200)
+    require(not job.hung and [runs(home / "rst") for home in homes] == ["a16", "a16"], f"{flavour}, {how}: {job}: {job.err}")
     found = [(old_versions(home, "replaced"), (home / "sheaf-incomplete").exists()) for home in homes]
     expected = ([], False) if failing < 0 else (["o16"], True)
     return None if found == [expected] * 2 else f"{flavour}, {how}, rank {failing} fails: {found}"

@@ -25,6 +25,8 @@ CASES = {
     "create a b later exit0 close finalize": COMMITTED,
     "create a b later exit0 flush finalize": COMMITTED,
 }
+# An error exit after HDF5's close leaves doubt. After any other ending, the restart must not be refused for one.
+IN_DOUBT = {"create a b close exit2"}
 programs = hdf5_program("hdf5_last_steps.c"), hdf5_program("hdf5_last_steps.c", linking="static")
 
 
@@ -32,7 +34,7 @@ def mistake(case):
     program, prefix, steps, due = case
     saves = Run(program, prefix)
     saves.job(1, "create a b close finalize")
-    found = saves.left_by(steps)
+    found = saves.left_by(steps, is_in_doubt=steps in IN_DOUBT)
     return found != due and f"{program.name} {prefix} {steps}: {found}"
 
 

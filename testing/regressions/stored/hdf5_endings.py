@@ -54,18 +54,22 @@ class Run:
         out = self.dir / new_name(8)
         return b"" if self.store.sheaf("export", self.name + suffix, out).returncode else out.read_bytes()
 
-    def restart(self):
-        """A job that reads the file. If an error exit has put that in doubt, its user first keeps it as it is."""
+    def restart(self, is_in_doubt):
+        """A job that reads the file. Just if that `is_in_doubt` after an error exit, it must be refused, and its user keeps it as it is."""
         restart = self.job(0, "show finalize")
-        if named := re.search(r"has exited with an error.*as it is, run `(sheaf )?([^`]*)`", restart.err()):
+        named = re.search(r"has exited with an error.*as it is, run `(sheaf )?([^`]*)`", restart.err())
+        if bool(named) != is_in_doubt or (named and restart.out().strip()):
+            due = "refused" if is_in_doubt else "let in"
+            verdict(False, f"the restart from {self.prefix}{self.name} must be {due}: {restart.out()} {restart.err()[-600:]}")
+        if named:
             self.store.sheaf(*named[2].split()) if named[1] else run("sh", "-c", named[2])
             restart = self.job(0, "show finalize")
         return restart
 
-    def left_by(self, steps):
+    def left_by(self, steps, is_in_doubt):
         """What a restart reads after these steps with the value 2, and what is in the unfinished file that it names."""
         said = self.job(2, steps).err()
-        restart = self.restart()
+        restart = self.restart(is_in_doubt)
         named = re.search(r"\S+\.incomplete|[^\s']*sheaf-incomplete/[^\s']+", restart.err())
         if bool(named) != ("is not committed" in said):
             return f"only one of the job and the restart says so: {said[-300:]} {restart.err()[-300:]}"
