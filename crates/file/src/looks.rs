@@ -129,6 +129,12 @@ pub fn around_commit<T>(
         let path = signpost.path().display();
         tracing::warn!("cannot bring {path} up to date, so the next open may refuse it: {why}");
     };
+    // A job may have died just after its commit, and this one's name is about to replace that job's.
+    if matches!(signpost.expects_save(), Ok(true))
+        && let Ok(Some(newest)) = session.wait(session.store().marked_newest(name))
+    {
+        signpost.catch_up(&newest).unwrap_or_else(|why| warn(&why));
+    }
     signpost.expect_save(job).unwrap_or_else(|why| warn(&why));
     let outcome = commit();
     // The store may not answer, and a second wait would only delay the error. A rival's commit needs its text.

@@ -255,6 +255,19 @@ impl Signpost {
         self.rewrite(|_| self.text_for(newest))
     }
 
+    /// Whether the one at the path still stands for what a job was about to commit.
+    pub fn expects_save(&self) -> io::Result<bool> {
+        Ok(self.standing()?.is_some_and(|text| text.fact("saving").is_some()))
+    }
+
+    /// Has it name the `newest` checkpoint, if it stands for that already.
+    pub fn catch_up(&self, newest: &KeptCheckpoint) -> io::Result<()> {
+        match self.standing()? {
+            Some(text) if self.stands_for(&text, newest)? => self.point_at(newest),
+            _ => Ok(()),
+        }
+    }
+
     /// Has a signpost that is at the path stand for whatever the `job` commits next, too.
     pub fn expect_save(&self, job: RunId) -> io::Result<()> {
         let job = job_text(job);

@@ -173,7 +173,11 @@ fn device(place: &Place) -> Option<u64> {
 pub fn free_last_room(places: &[Place]) -> u64 {
     let free_near = |dirs: &[Place]| {
         let places = Vec::from_iter(dirs.iter().flat_map(places_with_versions));
-        let spare = places.iter().map(|place| remove_all(place) + kept::free_room(place)).sum();
+        let mut spare = places.iter().map(|place| remove_all(place) + kept::free_room(place)).sum();
+        if spare == 0 {
+            let missing = places.iter().filter(|place| place.is_missing());
+            spare = missing.filter_map(|place| crate::room::free_dead_drafts(place).ok()).sum();
+        }
         let freed = if spare > 0 { spare } else { kept::free_last_room(&places) };
         places.iter().for_each(Place::remove_empty_dirs);
         freed

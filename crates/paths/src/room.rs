@@ -2,6 +2,8 @@
 
 use std::io;
 
+use sheaf_fs::is_on_local_disk;
+
 use crate::place::{Listed, Note, Place};
 use crate::record::Record;
 use crate::replaced;
@@ -46,6 +48,21 @@ pub fn make(place: &Place, job: u64, needed: u64) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Removes the drafts of the file that dead jobs never synced, and gives the room that they took. Only a local
+/// disk tells those from this job's own.
+pub fn free_dead_drafts(place: &Place) -> io::Result<u64> {
+    if !is_on_local_disk(&place.dir.path())? {
+        return Ok(0);
+    }
+    let notes = place.list_notes()?;
+    let mut freed = 0;
+    for (listed, room) in unsynced_drafts(place, &notes)? {
+        place.remove_rivals_draft(listed);
+        freed += if place.draft(listed.number).status()?.is_none() { room } else { 0 };
+    }
+    Ok(freed)
 }
 
 /// Among the notes of `others`, those of drafts that may go, each with the room that it takes.

@@ -27,17 +27,13 @@ pub fn sync_files_in(dir: &Path) -> io::Result<()> {
         }
         files.push(entry.path());
     }
-    if sync_each(&files)? { Ok(()) } else { sync_file_system(dir) }
+    if sync_each(&files) { Ok(()) } else { sync_file_system(dir) }
 }
 
-/// Says whether it could open them all. One bad inode must not keep a server from starting.
-fn sync_each(files: &[PathBuf]) -> io::Result<bool> {
+/// Says whether it could sync them all. One bad inode must not keep a server from starting.
+fn sync_each(files: &[PathBuf]) -> bool {
     let sync_share = |share: &[PathBuf]| {
-        for path in share {
-            let Ok(file) = File::open(path) else { return Ok(false) };
-            file.sync_data()?;
-        }
-        io::Result::Ok(true)
+        share.iter().all(|path| File::open(path).and_then(|file| file.sync_data()).is_ok())
     };
     thread::scope(|scope| {
         let shares = files.chunks(files.len().div_ceil(DISK_DEPTH).max(1));
@@ -45,9 +41,9 @@ fn sync_each(files: &[PathBuf]) -> io::Result<bool> {
         let mut has_synced_all = true;
         for thread in Vec::from_iter(shares.map(spawn)) {
             let outcome = thread.ok().and_then(|thread| thread.join().ok());
-            has_synced_all &= outcome.unwrap_or(Ok(false))?;
+            has_synced_all &= outcome.unwrap_or(false);
         }
-        Ok(has_synced_all)
+        has_synced_all
     })
 }
 
