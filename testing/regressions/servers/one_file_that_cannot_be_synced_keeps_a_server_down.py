@@ -9,7 +9,7 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
-from kit import OK, RELEASE, Cluster, Job, MiB, attempt, deal, kill_and_wait, layout, may_not_fire, require, shim, verdict
+from kit import OK, RELEASE, Cluster, Job, MiB, attempt, deal, kill_and_wait, layout, may_not_fire, require, shim, verdict  # noqa: E402
 
 with Cluster(aggregators=1) as cluster:
     with Job(cluster, 2) as job:
