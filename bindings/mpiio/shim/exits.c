@@ -4,13 +4,20 @@
 #include <stdlib.h>
 #include <unistd.h>
 
-static _Atomic bool is_watching, is_finalizing, is_exiting, is_exiting_with_error;
+static _Atomic bool is_watching, is_finalizing, is_exiting, is_exiting_with_error, has_noted_failure;
 
 _Atomic bool is_aborting;
 
 static void note_failure(int status, void *unused __attribute__((unused))) {
     /* A child that was forked has this handler too. */
-    if (status != 0 && getpid() == rank_process) ending_with_error();
+    if (status == 0 || getpid() != rank_process) return;
+    has_noted_failure = true;
+    ending_with_error();
+}
+
+/* Fortran's `stop` exits with 0 and does not finalize. This comes after the handlers, any of which may still do that. */
+__attribute__((destructor)) static void note_exit_without_finalizing(void) {
+    if (!is_finalizing && !has_noted_failure) note_failure(EXIT_FAILURE, NULL);
 }
 
 /* For a communicator of one rank MPICH calls exit, with a code that may be 0. It returns only if it

@@ -141,10 +141,11 @@ pub fn count(
     if draft.is_update {
         save = Save::of_size(version.size);
     }
-    // A dead job may have had the file in doubt when it was deleted.
-    let doubter = doubt::doubter(place, &notes)?.filter(|_| as_undoubted && deleted.is_some());
+    // A dead job may have had the file in doubt when it was deleted or moved away. That doubt goes on.
+    let doubter = doubt::doubter(place, &notes)?.filter(|_| as_undoubted && !has_bytes);
     let inherited = doubter.map(|doubter| place.kept(doubter, Note::Whole));
     save.is_undoubted_certain &= inherited.is_none();
+    save.is_in_doubt |= inherited.is_some() && !draft.is_update;
 
     let keeps_deleted = deleted.is_some() && save.verdict() == Verdict::MayBeCutShort;
     let keep_versions = || {
@@ -152,7 +153,7 @@ pub fn count(
             return if keeps_deleted { kept::keep(place, job, Note::Older, old) } else { Ok(()) };
         }
         endings::remember(place, job, Undecided::Save);
-        if !save.clears_mark() && !has_own(Note::Marked) {
+        if save.is_marked && !save.clears_mark() && !has_own(Note::Marked) {
             place.make_note(job, Note::Marked)?;
             place.hidden_dir().sync_dir()?;
         }
@@ -262,18 +263,23 @@ pub fn end_with_error() -> Vec<(Place, Error)> {
 /// Each rank of the close may come here.
 fn put_in_doubt(place: &Place, progress: &Progress) -> io::Result<()> {
     let Progress { job, version, .. } = *progress;
-    let is_due = || {
-        let is_unchanged = place.version()? == Some(version);
-        io::Result::Ok(is_unchanged && !kept::exists(place, job, Note::Whole)?)
+    // The exception's handler may have deleted the half.
+    let find_undoubted = || {
+        for file in [place.file(), place.kept(job, Note::Deleted)] {
+            if file.version()? == Some(version) && !kept::exists(place, job, Note::Whole)? {
+                return io::Result::Ok(Some(file));
+            }
+        }
+        Ok(None)
     };
-    if !is_due()? {
+    if find_undoubted()?.is_none() {
         return Ok(());
     }
     // The lock makes the directories, and keeps them.
     let _locked = Locked::take_past_caches(place, job)?;
-    if is_due()? {
+    if let Some(file) = find_undoubted()? {
         let previous = last_replaced(place, job, &place.list_notes()?)?;
-        trail::lay(place, job, &place.file(), version)?;
+        trail::lay(place, job, &file, version)?;
         write_note(place, progress).ok();
         doubt::begin(place, job, &previous.unwrap_or_else(|| place.kept(job, Note::Older)))?;
     }

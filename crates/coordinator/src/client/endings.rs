@@ -2,7 +2,7 @@
 
 use sheaf_core::draft::JobDraft;
 use sheaf_core::expiry::Pin;
-use sheaf_core::provisional::Mark;
+use sheaf_core::provisional::{BeforeDeletion, Mark};
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{Checkpoint, FileName, RunId, SheafError, Status};
 
@@ -89,10 +89,18 @@ impl StoreClient {
     pub async fn note_failure(&self, job: RunId, file: &FileName) -> Result<(), SheafError> {
         let Some(kept) = self.marked_newest(file).await? else { return Ok(()) };
         let is_own = kept.lineage.is_some_and(|lineage| lineage.job == job);
-        if is_own && kept.mark.is_none() && kept.is_provisional() && !kept.is_in_doubt() {
-            self.mark(file, &kept, Mark::Failed).await?;
+        if !is_own || !kept.is_provisional() || kept.is_in_doubt() {
+            return Ok(());
         }
-        Ok(())
+        match kept.mark.as_deref().copied() {
+            None => self.mark(file, &kept, Mark::Failed).await,
+            // The exception's handler may have deleted the half.
+            Some(Mark::DeletedBy(deleter, before)) if deleter == job => {
+                let before = BeforeDeletion { is_settled: false, ..before };
+                self.mark(file, &kept, Mark::DeletedBy(job, before)).await
+            }
+            Some(_) => Ok(()),
+        }
     }
 
     /// Comes before [`Self::go_back`], since only the newest checkpoint knows which versions its refusal names.

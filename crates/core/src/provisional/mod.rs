@@ -197,7 +197,8 @@ impl Save {
         self.closes += 1;
         self.has_unclean_close |= !is_clean;
         self.is_marked |= !is_clean;
-        self.is_in_doubt = self.is_marked;
+        // A doubt from an error exit outlasts a deletion, and so do the versions that are kept for it.
+        self.is_in_doubt |= self.is_marked;
 
         let bytes_before = std::mem::replace(&mut self.last_bytes, written.bytes());
         if edits.has_unknown_writes {
