@@ -41,6 +41,13 @@ static uint64_t place_of(const char *path) {
     return stat(resolved, &directory) == 0 ? hash + 31 * directory.st_ino : spelling_of(path);
 }
 
+/* A hash that is the same for all hard links of a file. */
+static uint64_t linked_file_of(const char *path) {
+    struct stat found;
+    if (sheaf_name(path) || stat(path + path_driver_length(path), &found) != 0 || found.st_nlink < 2) return spelling_of(path);
+    return found.st_ino + 31 * (found.st_mtim.tv_sec + 31 * (uint64_t)found.st_mtim.tv_nsec);
+}
+
 /* MPI itself opens an ordinary file for a reader, unless the job has a draft of it. */
 static bool is_read_natively(const struct file *file, const char *path, const struct route *own) {
     char draft[4096];
@@ -58,7 +65,7 @@ bool would_mix_files_up(const struct file *file, MPI_Comm comm, const char *path
     /* A rank that lacks the settings has no name in the store. */
     bool has_names = !is_so_on_any(comm, own.kind != STORED);
     if (has_names && is_same_on_all(comm, tally_of(own.name))) return false;
-    if (is_same_on_all(comm, place_of(path))) return false;
+    if (is_same_on_all(comm, place_of(path)) || is_same_on_all(comm, linked_file_of(path))) return false;
     if (!is_so_on_any(comm, !is_read_natively(file, path, &own))) return false;
 
     if (file->ranks.rank == 0)
