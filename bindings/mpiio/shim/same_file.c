@@ -34,11 +34,15 @@ static uint64_t place_of(const char *path) {
     char resolved[PATH_MAX];
     const char *bare = path + path_driver_length(path);
     if (!realpath(bare, resolved)) snprintf(resolved, sizeof resolved, "%s%s", bare[0] == '/' ? "" : "./", bare);
-    char *name = strrchr(resolved, '/') + 1;
-    uint64_t hash = tally_of(name);
-    *name = 0;
-    struct stat directory;
-    return stat(resolved, &directory) == 0 ? hash + 31 * directory.st_ino : spelling_of(path);
+    /* If the directory is missing, the nearest one above it stands in. */
+    for (int end = strlen(resolved); end > 0; end--) {
+        if (resolved[end - 1] != '/') continue;
+        char above[PATH_MAX];
+        snprintf(above, sizeof above, "%.*s", end, resolved);
+        struct stat directory;
+        if (stat(above, &directory) == 0) return tally_of(resolved + end) + 31 * directory.st_ino;
+    }
+    return spelling_of(path);
 }
 
 /* A hash that is the same for all hard links of a file. */
