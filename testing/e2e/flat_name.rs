@@ -27,7 +27,13 @@ fn is_spared(rig: &Rig, kept: &Image) {
     let message = refused(rig.save("f", 50, SIZE, &whole(SIZE, 2)), Status::Conflict);
     mentions(&message, &["sheaf import", "store/f"]);
     let go_back = format!("rm f --after {}", kept.number);
-    mentions(&fails(&mut rig.sheaf(&go_back)), &["sheaf import"]);
+    // A later checkpoint's own image may be damaged, so its import is not advised.
+    let has_later = rig.store().join(format!("f.sheaf/{}", kept.number + 1)).exists();
+    let refusal = fails(&mut rig.sheaf(&go_back));
+    assert!(
+        refusal.contains("sheaf import") || has_later && refusal.contains("Move it away"),
+        "{refusal}"
+    );
     same_bytes(&shown(rig), &own);
 
     let removed = copy_of(rig);

@@ -161,10 +161,7 @@ impl<'a> RunningCall<'a> {
                 let outcome =
                     outcome.inspect(|report| events::loaded(self.attempt.id, &file, report));
                 if let Some(report) = outcome.as_ref().ok().filter(|_| summary.bytes > 0) {
-                    match number {
-                        Some(_) => self.known_files.note_by_number(&file, report),
-                        None => self.known_files.note(&file, report),
-                    }
+                    self.known_files.note(&file, report);
                     let context = self.attempt.context;
                     context.backend.foresee_save(
                         context,
@@ -219,8 +216,7 @@ impl<'a> RunningCall<'a> {
             self.attempt.context.backend.begin_save(&mut self.attempt, intent).await?;
             // Only now, since a base whose description is lost looks like none until that has reported it.
             if inherits {
-                let record = self.attempt.context.backend.file_for_call(&self.attempt, &file);
-                self.known_files.check(&file, inherited, record).await?;
+                self.known_files.check(&file, inherited)?;
             }
             self.save_over(&file, summary, size, &arrays, &unheld, inherited).await
         };

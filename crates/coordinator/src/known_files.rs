@@ -2,12 +2,12 @@
 //!
 //! A save that declares only some bytes counts on the rest being as the job last saved or read them. If
 //! it inherited from an older checkpoint, it would mix two states of the model. So its base must be the
-//! known checkpoint, or descend from it. It does not matter why the file went back: a restored
+//! known checkpoint, or have a higher number. It does not matter why the file went back: a restored
 //! backup, `sheaf rm` and a deletion by hand all look alike.
 
 use std::collections::BTreeMap;
 
-use sheaf_core::records::{File, Identity, KeptCheckpoint};
+use sheaf_core::records::{Identity, KeptCheckpoint};
 use sheaf_core::{AttemptId, Checkpoint, FileName, Report, SheafError, Status};
 
 /// A number can be used again after going back. An attempt never is.
@@ -16,8 +16,6 @@ struct KnownCheckpoint {
     saved_by: Option<AttemptId>,
     /// Only a checkpoint above this can have followed it. The job has passed over those between the two.
     last_passed_over: Checkpoint,
-    /// An older one that the job has read since. That may be a base, but those between the two may not.
-    older: Option<AttemptId>,
 }
 
 /// The checkpoint of each file that the job last saved or read. No file is forgotten for lack of room.
@@ -30,14 +28,6 @@ impl KnownFiles {
         self.note_past(file, (report.checkpoint, report.saved_by), report.checkpoint);
     }
 
-    /// As [`Self::note`], for a read by number. One of an older checkpoint may be only a look at it.
-    pub fn note_by_number(&mut self, file: &FileName, report: &Report) {
-        match self.0.get_mut(file).filter(|known| known.number > report.checkpoint) {
-            Some(known) => known.older = report.saved_by,
-            None => self.note(file, report),
-        }
-    }
-
     /// Notes the checkpoint that the job carries on from, although the file has had others up to `last_passed_over`.
     pub fn note_past(
         &mut self,
@@ -47,8 +37,7 @@ impl KnownFiles {
     ) {
         // A draft is lost with its own record.
         if file.draft_owner().is_none() {
-            let known = KnownCheckpoint { number, saved_by, last_passed_over, older: None };
-            self.0.insert(file.clone(), known);
+            self.0.insert(file.clone(), KnownCheckpoint { number, saved_by, last_passed_over });
         }
     }
 
@@ -59,27 +48,14 @@ impl KnownFiles {
     }
 
     /// Checks that a partial save of `file` may inherit from `base`, which is none if the file is empty.
-    /// Only if that is another job's does this wait for the file's `record`.
     ///
     /// # Errors
-    /// [`Status::Conflict`] if that is neither the known checkpoint nor a descendant.
-    pub async fn check(
-        &self,
-        file: &FileName,
-        base: Option<&KeptCheckpoint>,
-        record: impl Future<Output = Result<File, SheafError>>,
-    ) -> Result<(), SheafError> {
+    /// [`Status::Conflict`] if that is neither the known checkpoint nor a later one.
+    pub fn check(&self, file: &FileName, base: Option<&KeptCheckpoint>) -> Result<(), SheafError> {
         let Some(known) = self.0.get(file) else { return Ok(()) };
         let now = match base {
-            Some(base) if [known.saved_by, known.older].contains(&Some(base.attempt)) => {
-                return Ok(());
-            }
-            Some(base) if base.number > known.last_passed_over => {
-                if record.await?.may_descend_from(file, (known.number, known.saved_by)) {
-                    return Ok(());
-                }
-                format!("its newest is {}, which has not followed that", base.number)
-            }
+            Some(base) if base.number > known.last_passed_over => return Ok(()),
+            Some(base) if Some(base.attempt) == known.saved_by => return Ok(()),
             Some(base) if base.number == known.number => "another one has that number".to_owned(),
             Some(base) => format!("its newest is {}", base.number),
             None => "it has none".to_owned(),
@@ -95,7 +71,6 @@ impl KnownFiles {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
     use sheaf_core::testing::{attempt, checkpoint, file_name};
 
     use super::*;
@@ -112,32 +87,7 @@ mod tests {
     }
 
     fn may_inherit(known: &KnownFiles, base: Option<KeptCheckpoint>) -> bool {
-        let mut checkpoints = vec![checkpoint(15, &[]), checkpoint(20, &[])];
-        checkpoints.extend(base.clone());
-        may_inherit_in(known, base, checkpoints)
-    }
-
-    fn may_inherit_in(
-        known: &KnownFiles,
-        base: Option<KeptCheckpoint>,
-        checkpoints: Vec<KeptCheckpoint>,
-    ) -> bool {
-        let record = std::future::ready(Ok(File { checkpoints, ..File::default() }));
-        known.check(&file_name(), base.as_ref(), record).now_or_never().unwrap().is_ok()
-    }
-
-    #[test]
-    fn a_higher_number_is_no_base_if_the_known_checkpoint_has_been_removed() {
-        let checkpoints = vec![checkpoint(10, &[]), checkpoint(35, &[])];
-        assert!(!may_inherit_in(&knowing(30), Some(checkpoint(35, &[])), checkpoints));
-    }
-
-    #[test]
-    fn a_look_at_an_older_checkpoint_makes_only_that_one_a_base() {
-        let mut known = knowing(30);
-        known.note_by_number(&file_name(), &report_of(10));
-        let allowed = [10, 20, 30].map(|base| may_inherit(&known, Some(checkpoint(base, &[]))));
-        assert_eq!(allowed, [true, false, true]);
+        known.check(&file_name(), base.as_ref()).is_ok()
     }
 
     #[test]

@@ -16,4 +16,4 @@ with mounted("-t", "tmpfs", "-o", f"size={SIZE * 3 // 2}", "tmpfs") as place:
     trap = Trap(folder).on("write */unsealed.*", "fail", errno.EIO)
     with Job(folder, RANKS, 2, **trap.env) as job:
         save = job.save(load, "f", 1)
-        verdict(save.status == OK, f"the save gives {NAMES[save.status]} after {save.seconds} s")
+        verdict(save.status == OK, f"the save gives {NAMES[save.status]} after {save.seconds} s. {save.error}")

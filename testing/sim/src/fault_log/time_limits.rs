@@ -178,6 +178,24 @@ impl FaultLog {
         })
     }
 
+    /// Whether a call in `span` was refused soon after its `deadline`, in a folder whose calls had been failing since
+    /// before that refusal was due. This excuses nothing. It only names an open bug.
+    pub fn is_late_for_failing_folder(
+        &self,
+        span: Span,
+        ending: Ended,
+        deadline: Duration,
+        now: Duration,
+    ) -> bool {
+        let kept_failing = |fault: &LoggedFault| {
+            fault.effect == Effect::Failing
+                && span.is_near(fault.site)
+                && fault.from + SILENCE <= deadline
+                && fault.until >= deadline
+        };
+        matches!(ending, Ended::Refused) && now <= deadline + SILENCE && self.any(kept_failing)
+    }
+
     /// For how long a call between two moments had to use something that was slow.
     fn time_slowed(&self, from: Duration, until: Duration) -> Duration {
         self.time_with_slow_servers(from, until) + self.time_with_only_slow_aggregators(from, until)

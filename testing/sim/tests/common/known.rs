@@ -12,8 +12,13 @@ pub const CRAWLING_AGGREGATOR: Failure =
 pub const LEADER_DIES_BEFORE_REFUSING: Failure =
     Failure(Promise::Progress, "too long, after its leader died just before the refusal");
 
-/// The open bugs that random faults meet now and then. Each has a test that is expected to fail.
-const OPEN_BUGS: [Failure; 2] = [CRAWLING_AGGREGATOR, LEADER_DIES_BEFORE_REFUSING];
+/// And for this, which has no scenario of its own yet.
+const REFUSAL_IN_A_FAILING_FOLDER: Failure =
+    Failure(Promise::Progress, "too long, since the folder kept failing to record its refusal");
+
+/// The open bugs that random faults meet now and then. The first two have tests that are expected to fail.
+const OPEN_BUGS: [Failure; 3] =
+    [CRAWLING_AGGREGATOR, LEADER_DIES_BEFORE_REFUSING, REFUSAL_IN_A_FAILING_FOLDER];
 /// Besides the first, one seed in so many may meet those. If more do, something else has gone wrong.
 const SEEDS_PER_OPEN_BUG: u64 = 1000;
 

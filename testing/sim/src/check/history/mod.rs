@@ -288,6 +288,8 @@ pub fn check_promptness(world: &World, span: Span, entered: Duration, ending: En
             ", with no aggregator but one that crawls"
         } else if world.fault_log.is_late_for_death_before_refusal(span, ending, deadline, now) {
             ", after its leader died just before the refusal"
+        } else if world.fault_log.is_late_for_failing_folder(span, ending, deadline, now) {
+            ", since the folder kept failing to record its refusal"
         } else {
             ""
         };
