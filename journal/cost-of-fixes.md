@@ -240,6 +240,40 @@ In the same way, but with 16 units of code generation and no link-time optimisat
 | save of 8 MB, on servers | 0.044, 0.048, 0.048 | 0.047, 0.050, 0.043 |
 | save of 8 MB, `segments` | 0.029, 0.029, 0.032 | 0.035, 0.033, 0.024 |
 
+## After the fixes that followed 0.3.0
+
+82c256a9 and e37b6edd took turns on one idle machine of 32 cores, on ext4, three runs each. Both were built by `make mpiio`, without debug information.
+No run is left out, and there was none to warm up. 82c256a9 went first in each pair, and large saves grew slower as the runs went on.
+
+| milliseconds | 82c256a9 | e37b6edd | ratio of the medians |
+| --- | --- | --- | --- |
+| `should_stop`, 16 ranks | 0.544, 0.501, 0.548 | 1.021, 1.043, 1.040 | **1.9** |
+| tiny save, `SHEAF_FILES` | 42.0, 37.4, 47.2 | 48.9, 51.4, 65.7 | **1.22**, and slower in each pair, by 16 to 39% |
+| the job's first such save | 61.6, 56.0, 72.8 | 70.8, 82.6, 77.7 | 1.26, and slower in each pair, by 7 to 48% |
+| tiny save, `SHEAF_PATHS` | 7.5, 5.1, 6.2 | 5.8, 5.9, 7.7 | 0.95 |
+| the job's first such save | 9.9, 9.0, 9.7 | 9.0, 51.3, 12.3 | 1.27, with one slow run that is not explained |
+| save of 8 MB, on 10 servers | 40.7, 42.0, 43.6 | 40.3, 39.5, 41.6 | 0.96 |
+| save of 8 MB, `segments` | 26.2, 29.7, 27.0 | 28.0, 27.8, 32.8 | 1.04 |
+| save of 8 MB, `flat` | 36.2, 37.0, 36.3 | 37.3, 34.8, 39.7 | 1.03 |
+| its restart, on servers | 37.8, 38.0, 38.0 | 37.9, 38.6, 41.5 | 1.02, and slower in each pair, by up to 9% |
+| its restart, `segments` | 22.2, 20.1, 20.5 | 20.9, 22.8, 21.5 | 1.05 |
+| its restart, `flat` | 22.7, 19.1, 19.4 | 18.1, 19.4, 19.4 | 1.00 |
+| save of 2 GB, on 10 servers | 1399, 1754, 1778 | 1608, 1827, 1845 | 1.04, and slower in each pair, by 4 to 15% |
+| save of 2 GB, `segments` | 696, 854, 970 | 793, 853, 864 | 1.00 |
+| save of 2 GB, `flat` | 808, 942, 1009 | 924, 973, 1047 | 1.03, and slower in each pair, by 3 to 14% |
+| its restart, on servers | 759, 765, 787 | 818, 767, 760 | 1.00 |
+| its restart, `segments` | 860, 902, 948 | 893, 951, 981 | 1.05, and slower in each pair, by 4 to 5% |
+| its restart, `flat` | 622, 595, 567 | 593, 626, 683 | 1.05 |
+
+A save is the median that `sheaf bench -n 16 --nodes 4` gives, of 4 large saves or 40 small ones. A restart is one call, on another grid.
+`should_stop` is the slowest rank's median in `sheaf run -n 16 -- stopper 2000`, in a folder.
+In a tiny save, four ranks of Open MPI open one file, write 4 KiB each in one collective call, and close it. The figure is the median of the 40 saves after the first.
+Under `SHEAF_FILES` the store is a folder, so the file is `flat`.
+
+Only the first two rows have ranges that do not overlap. `should_stop` now [confirms each answer by a second poll](should-stop.md#one-outcome).
+The slower save under `SHEAF_FILES` was not traced. All runs together took 5% more processor time.
+No fix was timed alone. Nothing was measured on several machines or with a fault, nor MPI-IO on servers.
+
 ## Costs that testers saw in single fixes
 
 These are single runs on a loaded machine.

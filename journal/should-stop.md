@@ -40,7 +40,9 @@ A full folder has only two spare records to link, and a poll has four ends. So a
 | 128, four to a core | 1 | 1,644 to 1,707 |
 | 32 | 8, over loopback | 967 to 1,027 |
 
-The aim was a millisecond on one node. A node of 128 cores was not to be had, and may miss it, since its leader takes each vote by itself.
+With the second poll, 16 ranks on one node take 1,021 to 1,043 microseconds. The build with one poll took 501 to 548 [in turn with it](cost-of-fixes.md#after-the-fixes-that-followed-030). No other size was timed again.
+
+The aim was a millisecond on one node, and 16 ranks now just miss it. A larger node will miss it by more, since its leader takes each vote by itself. A node of 128 cores was not to be had.
 
 ## The chain
 
