@@ -183,6 +183,7 @@ Older entries use words that the code has since dropped:
 | [review-of-held-writes](review-of-held-writes.md) | What a tester found in held collective writes, the shared flat close, and the checks of MPI and of GPU memory |
 | [other-projects-tests](other-projects-tests.md) | The suites of HDF5, PnetCDF, netCDF, ROMIO and MPICH after held writes, and random calls on several files at once |
 | [review-of-sheets-and-snapshots](review-of-sheets-and-snapshots.md) | What a tester tried against sheets, snapshots without halos, lent cores and Python's plain blocks |
+| [leads-after-0.3](leads-after-0.3.md) | What testers suspected of 0.3.0 and of its fixes, and nobody has followed |
 | [changed-tests](changed-tests.md) | Which of the tests that were changed, for 0.3 and since, became weaker |
 | [one-shim](one-shim.md) | One shim that knows operations, and a script whose fault never fired has missed |
 | [one-checker](one-checker.md) | One checker of recorded histories, and where the scenarios of two others went |
