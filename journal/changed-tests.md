@@ -1020,4 +1020,4 @@ After that reading, four more changed, and have had no second reader.
 - `is_spared` in `e2e/flat_name.rs` accepts the advice to move the file away, if a later checkpoint exists. Its import is no longer advised then.
 - `folder/flat_save_of_short_rows_needs_room_twice` may fail by the copy of the whole image. With six runs on four cores, 0.3.0 failed so in 21 runs of 72, and this version in 19.
 - `servers/damaged_file_delays_the_repair_of_all_others`, which is new, may fail after just one change of hands.
-- The simulator allows [a late refusal in a failing folder](bugs/refusal-is-late-in-a-failing-folder.md) now and then.
+- The simulator allows [a late refusal in a failing folder](bugs/refusal-is-late-in-a-failing-folder.md) now and then, and [a late save to a discarded draft](bugs/save-to-a-discarded-draft-waits-for-room.md).

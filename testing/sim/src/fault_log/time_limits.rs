@@ -45,6 +45,8 @@ pub enum Ended {
     Refused,
     /// It may have committed, and until then the catalog did not say that this was durable.
     CommitInDoubtUntil(Duration),
+    /// It was a save to a draft, which had changed or gone. That earns it no more time.
+    DraftChanged,
     Otherwise,
 }
 
@@ -52,6 +54,7 @@ impl Ended {
     fn with(error: &SheafError) -> Self {
         match error.status {
             Status::Unavailable | Status::NoSpace | Status::Corrupt => Self::Refused,
+            Status::Conflict if error.message.contains("../drafts/") => Self::DraftChanged,
             _ => Self::Otherwise,
         }
     }
@@ -194,6 +197,24 @@ impl FaultLog {
                 && fault.until >= deadline
         };
         matches!(ending, Ended::Refused) && now <= deadline + SILENCE && self.any(kept_failing)
+    }
+
+    /// Whether a save to a draft has learnt that this had changed only once it had waited beside a full server, for
+    /// as long as a silent job's room is waited for. This excuses nothing. It only names an open bug.
+    pub fn is_late_for_room_that_a_draft_cannot_use(
+        &self,
+        entered: Duration,
+        ending: Ended,
+        now: Duration,
+    ) -> bool {
+        let is_full = |fault: &LoggedFault| {
+            fault.effect == Effect::Full
+                && matches!(fault.site, Site::Server(_))
+                && (fault.from..fault.until).contains(&(entered + LONGEST_CALL / 2))
+        };
+        matches!(ending, Ended::DraftChanged)
+            && now <= entered + LONGEST_CALL + SPARE_AT_REFUSAL
+            && self.any(is_full)
     }
 
     /// For how long a call between two moments had to use something that was slow.
