@@ -1015,9 +1015,10 @@ collective reads with a model, and 208 of them were exchanged. They had holes, l
 and some passed the end of the file. No byte or count was wrong. ROMIO agreed with the model's bytes, once its sieving and collective buffering of writes were off.
 One rank read 2.2 GB of a file of over 5 GB rightly. A damaged block failed the read on every rank, and other parts could then be read through the same handle.
 
-After that reading, four more changed, and have had no second reader.
+After that reading, more changed, and have had no second reader.
 
 - `is_spared` in `e2e/flat_name.rs` accepts the advice to move the file away, if a later checkpoint exists. Its import is no longer advised then.
 - `folder/flat_save_of_short_rows_needs_room_twice` may fail by the copy of the whole image. With six runs on four cores, 0.3.0 failed so in 21 runs of 72, and this version in 19.
 - `servers/damaged_file_delays_the_repair_of_all_others`, which is new, may fail after just one change of hands.
-- The simulator allows [a late refusal in a failing folder](bugs/refusal-is-late-in-a-failing-folder.md) now and then, and [a late save to a discarded draft](bugs/save-to-a-discarded-draft-waits-for-room.md).
+- The simulator allows [a late refusal in a failing folder](bugs/refusal-is-late-in-a-failing-folder.md) now and then, and [a late save to a discarded draft](bugs/save-to-a-discarded-draft-waits-for-room.md). It also allows [a late refusal after a pause](bugs/refusal-after-a-long-pause-is-late.md), and [a small cluster that stays unverified](bugs/small-cluster-stays-unverified.md).
+- `stored/end_of_a_program_commits_or_discards_an_unfinished_hdf5_file` now demands doubt after an exit without `MPI_Finalize`.

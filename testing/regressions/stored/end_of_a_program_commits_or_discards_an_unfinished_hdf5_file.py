@@ -25,8 +25,8 @@ CASES = {
     "create a b later exit0 close finalize": COMMITTED,
     "create a b later exit0 flush finalize": COMMITTED,
 }
-# An error exit after HDF5's close leaves doubt. After any other ending, the restart must not be refused for one.
-IN_DOUBT = {"create a b close exit2"}
+# An exit with an error, or without finalizing, leaves doubt after HDF5's close. No other ending may have the restart refused.
+IN_DOUBT = {"create a b close exit2", "create a b flush exit0"}
 programs = hdf5_program("hdf5_last_steps.c"), hdf5_program("hdf5_last_steps.c", linking="static")
 
 

@@ -217,6 +217,38 @@ impl FaultLog {
             && self.any(is_full)
     }
 
+    /// Whether a call in `span` was refused just after its `deadline`, and one of its nodes had been paused within it
+    /// for nearly a silence. This excuses nothing. It only names an open bug.
+    pub fn is_late_for_long_pause(
+        &self,
+        span: Span,
+        ending: Ended,
+        deadline: Duration,
+        now: Duration,
+    ) -> bool {
+        let is_long_pause = |fault: &LoggedFault| {
+            fault.effect == Effect::Paused
+                && span.has(fault.site)
+                && fault.from >= span.call_began
+                && fault.until.min(now) >= fault.from + PAUSES
+        };
+        matches!(ending, Ended::Refused) && now <= deadline + ELECTION && self.any(is_long_pause)
+    }
+
+    /// Whether a cluster of three servers has had its catalog rolled back, has then lost a disk, and has then had
+    /// a fault of its catalog again. This excuses nothing. It only names an open bug.
+    pub fn has_restarted_small_catalog_beside_lost_disk(&self) -> bool {
+        let all = self.all.lock();
+        let first = |after: Duration, pick: &dyn Fn(&LoggedFault) -> bool| {
+            all.iter().filter(|it| it.from >= after && pick(it)).map(|it| it.from).min()
+        };
+        self.cluster.servers.len() == 3
+            && first(Duration::ZERO, &|it| it.effect == Effect::Outdated)
+                .and_then(|rollback| first(rollback, &|it| it.effect == Effect::Lost))
+                .and_then(|loss| first(loss, &|it| it.site == Site::Catalog))
+                .is_some()
+    }
+
     /// For how long a call between two moments had to use something that was slow.
     fn time_slowed(&self, from: Duration, until: Duration) -> Duration {
         self.time_with_slow_servers(from, until) + self.time_with_only_slow_aggregators(from, until)

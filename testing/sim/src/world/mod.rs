@@ -191,7 +191,13 @@ impl World {
     pub fn report_hang(&self) {
         let waiting = self.executor.living(|site| matches!(site, Site::Node { .. }));
         let names: Vec<_> = waiting.iter().map(|process| &process.name).collect();
-        self.violate(Promise::Progress, format!("it hangs, with these processes alive: {names:?}"));
+        let is_unverified = self.fault_log.has_restarted_small_catalog_beside_lost_disk();
+        let cause = match names.is_empty() && is_unverified {
+            true => ", after a recovered catalog of three servers has restarted beside a lost disk",
+            false => "",
+        };
+        let description = format!("it hangs, with these processes alive: {names:?}{cause}");
+        self.violate(Promise::Progress, description);
     }
 
     /// Replaces the latencies that were drawn, of frames and of disks.

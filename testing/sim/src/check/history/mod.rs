@@ -292,6 +292,8 @@ pub fn check_promptness(world: &World, span: Span, entered: Duration, ending: En
             ", since the folder kept failing to record its refusal"
         } else if world.fault_log.is_late_for_room_that_a_draft_cannot_use(entered, ending, now) {
             ", after a wait for room for a draft that had changed"
+        } else if world.fault_log.is_late_for_long_pause(span, ending, deadline, now) {
+            ", since its refusal followed a long pause"
         } else {
             ""
         };
