@@ -10,4 +10,6 @@ require(job.outcomes("put") == ["ok"], f"the job: {job}")
 move_copy_back(one)
 job = Mpi("mpich", 2, two := folder(rst=b"o" * 16, latest=b"o" * 16), STEPS).wait(100)
 found = runs(one / "rst"), job.outcomes("open"), runs(two / "latest")
-verdict(found == ("o16", ["ERR_ACCESS"] * 2, "o16"), f"the linked file, and with two files the opens and the second file: {found}")
+# The class is MPI_ERR_BAD_FILE, for which the steps have no name.
+is_right = found == ("o16", ["ERR_OTHER"] * 2, "o16") and "name another file" in job.err
+verdict(is_right, f"the linked file, and with two files the opens and the second file: {found}")
