@@ -1022,5 +1022,6 @@ After that reading, more changed, and have had no second reader.
 - `servers/damaged_file_delays_the_repair_of_all_others`, which is new, may fail after just one change of hands.
 - The simulator allows [a late refusal in a failing folder](bugs/refusal-is-late-in-a-failing-folder.md) now and then, and [a late save to a discarded draft](bugs/save-to-a-discarded-draft-waits-for-room.md). It also allows [a late refusal after a pause](bugs/refusal-after-a-long-pause-is-late.md), and [a small cluster that stays unverified](bugs/small-cluster-stays-unverified.md).
 - `stored/end_of_a_program_commits_or_discards_an_unfinished_hdf5_file` now demands doubt after an exit without `MPI_Finalize`.
+- The simulator also names a crawling aggregator as the cause if it is the only one, and has crawled for the whole call.
 - `paths/crash_of_ranks_with_two_names_of_a_file_tears_it` expects the new error of an open whose ranks name two files, and its message.
 - `servers/damage_behind_an_unsynced_mark_passes_for_a_tear` may fail by [an older bug](bugs/recovery-succeeds-without-a-damaged-commit.md) that load has shown.

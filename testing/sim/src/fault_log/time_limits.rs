@@ -155,8 +155,13 @@ impl FaultLog {
                 && fault.delay() >= SILENCING_DELAY
                 && fault.until > entered
         };
-        self.any(crawls)
-            && self.time_with_only_slow_aggregators(entered, now) >= now.saturating_sub(deadline)
+        // The time that a delay explains has a limit, and the time for which links keep falling silent has none.
+        let crawls_throughout =
+            |it: &LoggedFault| crawls(it) && it.from <= entered && it.until >= now;
+        let is_explained =
+            self.time_with_only_slow_aggregators(entered, now) >= now.saturating_sub(deadline);
+        self.any(crawls) && is_explained
+            || self.cluster.aggregators.len() == 1 && self.any(crawls_throughout)
     }
 
     /// Whether a call in `span` was refused, and has missed its `deadline` only by waiting for its root's node.
