@@ -1,5 +1,10 @@
 # Where the time goes
 
+## A sixteenth in the whole's shape
+
+**The question.** With two nodes and an aggregator on each compute machine, as the whole must have them on 500 machines, do the scripts run, and where do a save with three faults and its restart spend their time?
+And how much of that goes once tasks keep their work, rounds overlap, and rebuilds begin early? One machine has no links and no slow members. A sixteenth is the smallest cluster with the whole's load on each node, and groups of 16+2.
+
 ## The whole load, on 500 machines
 
 **The question.** On default settings, does the present code save 4 TB from 8,192 ranks and give every byte back, and within the ceiling of 240 s when three faults strike?

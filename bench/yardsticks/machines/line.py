@@ -154,19 +154,27 @@ class Line:
             roles.launch("aggregator", "sheaf", "aggregator", "--cluster", cluster, "--id", number, settings=LOGGING)
         seat.reach("ready")
         seat.hear("start")
-        command = ["sheaf", "bench", "--json", "--cluster", cluster, "--job", options.label, "--node", roles.host, "--file", FILE]
-        command += ["--size", str(options.ranks * len(nodes)), "--ranks", str(options.ranks)]
-        command += ["--first-rank", str(options.ranks * nodes.index(roles.host)), "--bytes", f"{options.gigabytes}GB"]
-        command += ["--saves", "1", "--save-only"] if options.verb == "save" else ["--read-only"]
-        report = roles.work / "report.json"
-        with report.open("w") as output, (roles.work / "job.log").open("a") as log:
-            environment = LOGGING | dict(os.environ)
-            job = subprocess.Popen(command + options.further, stdout=output, stderr=log, text=True, env=environment, start_new_session=True)
-        status = self.finish(job, seat)
-        if status:
-            seat.reach("failed")
-        self.record["report"] = report.read_text()
+        each, first = options.nodes_each, options.nodes_each * nodes.index(roles.host)
+        jobs = [self.start_node(cluster, played, first + played, each * len(nodes)) for played in range(each)]
+        status = 0
+        for job in jobs:
+            if failure := self.finish(job, seat):
+                status = failure
+                seat.reach("failed")
+        self.record["report"] = (roles.work / "report-0.json").read_text()
         return status
+
+    def start_node(self, cluster: str, played: int, number: int, count: int) -> "subprocess.Popen[str]":
+        """Starts node `number` of `count`, after this machine has started `played` others. Its aggregator is on the first."""
+        roles, options = self.roles, self.options
+        name = f"{roles.host}-{played}" if played else roles.host
+        command = ["sheaf", "bench", "--json", "--cluster", cluster, "--job", options.label, "--node", name, "--file", FILE]
+        command += ["--size", str(options.ranks * count), "--ranks", str(options.ranks)]
+        command += ["--first-rank", str(options.ranks * number), "--bytes", f"{options.gigabytes}GB"]
+        command += ["--saves", "1", "--save-only"] if options.verb == "save" else ["--read-only"]
+        with (roles.work / f"report-{played}.json").open("w") as output, (roles.work / "job.log").open("a") as log:
+            environment = LOGGING | dict(os.environ)
+            return subprocess.Popen(command + options.further, stdout=output, stderr=log, text=True, env=environment, start_new_session=True)
 
     def inject(self, faults: list[Fault]) -> None:
         if faults:

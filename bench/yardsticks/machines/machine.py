@@ -35,7 +35,8 @@ def parse() -> argparse.Namespace:
     restart.add_argument("--faults-stay", action="store_true", help="leave the victims out, and the aggregators as they are")
     for verb in (save, restart):
         verb.add_argument("--ranks", type=int, default=16, help="on each node")
-        verb.add_argument("--separate", type=int, nargs="?", const=2, metavar="N", help="with an aggregator on one node in N, or in 2")
+        verb.add_argument("--nodes-each", type=int, default=1, metavar="N", help="the nodes that each compute machine plays")
+        verb.add_argument("--separate", type=int, nargs="?", const=2, metavar="N", help="with an aggregator on one machine in N, or in 2")
     for verb in (bare, save, restart):
         verb.add_argument("--label", required=True, help="a new name for this line")
         verb.add_argument("--gigabytes", type=float, required=True, help="of all nodes together")

@@ -70,7 +70,8 @@ def digest(lines: list[str], servers: set[str]) -> Record:
         try:
             entry = json.loads(line)
             if "returned" in entry:
-                span = entry
+                # A machine that plays several nodes has entered and returned when the last of them has.
+                span = {name: max(entry[name], (span or entry)[name]) for name in ("entered", "returned")}
                 continue
             fields, at = entry["fields"], datetime.fromisoformat(entry["timestamp"]).timestamp()
         except (ValueError, KeyError, TypeError):
