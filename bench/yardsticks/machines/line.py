@@ -172,9 +172,10 @@ class Line:
         command += ["--size", str(options.ranks * count), "--ranks", str(options.ranks)]
         command += ["--first-rank", str(options.ranks * number), "--bytes", f"{options.gigabytes}GB"]
         command += ["--saves", "1", "--save-only"] if options.verb == "save" else ["--read-only"]
+        command += options.further
         with (roles.work / f"report-{played}.json").open("w") as output, (roles.work / "job.log").open("a") as log:
             environment = LOGGING | dict(os.environ)
-            return subprocess.Popen(command + options.further, stdout=output, stderr=log, text=True, env=environment, start_new_session=True)
+            return subprocess.Popen(command, stdout=output, stderr=log, text=True, env=environment, start_new_session=True)
 
     def inject(self, faults: list[Fault]) -> None:
         if faults:
