@@ -1,5 +1,7 @@
 //! One collective call, once every rank has entered it: open, plan, transfer, make durable, commit.
 
+mod loading;
+
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -11,25 +13,21 @@ use sheaf_core::folder::Format;
 use sheaf_core::image::{Manifest, Root, Segment};
 use sheaf_core::layers::stack;
 use sheaf_core::message::aggregator::Done;
-use sheaf_core::message::post::Pass;
 use sheaf_core::numbers::is_out_of_service;
 use sheaf_core::overlap;
 use sheaf_core::plan::Domains;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
-use sheaf_core::{
-    AttemptId, Checkpoint, FileName, Outcome, Phases, Report, SheafError, Status, timeouts,
-};
+use sheaf_core::{Checkpoint, FileName, Outcome, Report, SheafError, Status, timeouts};
 use sheaf_net::Step;
 
 use crate::attempt::Attempt;
 use crate::backend::SaveIntent;
 use crate::context::Context;
-use crate::events;
 use crate::hold::Hold;
 use crate::known_files::KnownFiles;
 use crate::managing::PassedOver;
-use crate::planner::{LoadPass, Moves, Planner, SavePlan};
+use crate::planner::{Moves, Planner, SavePlan};
 use crate::retry::RetryPolicy;
 use crate::task::PlannedTask;
 use crate::tree::JobTree;
@@ -150,29 +148,8 @@ impl<'a> RunningCall<'a> {
                 })
             }
             Intent::Load { file, number, saved_by, only_finds } => {
-                let file = self.attempt.stored_name(&file).await?;
-                let lease = self.attempt.lease();
                 self.attempt.only_finds = only_finds;
-                let mut hold = self.hold(&file, number, saved_by).await?;
-                let load = hold
-                    .with_checkpoint(self, |call, kept| call.load(summary.clone(), kept).boxed());
-                let arrays = lease.during(load).await?;
-                let outcome = self.attempt.decide(Ok(self.attempt.report.clone())).await;
-                let outcome =
-                    outcome.inspect(|report| events::loaded(self.attempt.id, &file, report));
-                if let Some(report) = outcome.as_ref().ok().filter(|_| summary.bytes > 0) {
-                    self.known_files.note(&file, report);
-                    let context = self.attempt.context;
-                    context.backend.foresee_save(
-                        context,
-                        self.attempt.id.run,
-                        &file,
-                        report.file_size,
-                    );
-                }
-                // Only the tree carries these two.
-                let has_copies = only_finds && summary.has_copies;
-                Ok(outcome.map(|recorded| Report { arrays, has_copies, ..recorded }))
+                self.load_and_decide(summary, &file, number, saved_by).await
             }
             Intent::Manage { file, request } => {
                 let file = self.attempt.stored_name(&file).await?;
@@ -306,83 +283,6 @@ impl<'a> RunningCall<'a> {
         self.attempt.report.phases.sync = self.end_phase();
         self.attempt.context.host.step(Step::Confirmed).await;
         Ok(root)
-    }
-
-    /// Opens a read. If the ranks know which attempt the checkpoint was `saved_by`, then it was once
-    /// committed. So if it is missing now, or another checkpoint has its number, it has expired.
-    async fn hold(
-        &mut self,
-        file: &FileName,
-        number: Option<Checkpoint>,
-        saved_by: Option<AttemptId>,
-    ) -> Result<Hold<'a>, SheafError> {
-        let found = self.attempt.open(file, Purpose::Load(number)).await;
-        let found = found.map(|mut holds| holds.remove(0));
-        let is_gone = |saved_by| match &found {
-            Ok(kept) => kept.attempt != saved_by,
-            Err(error) => error.status == Status::NotCommitted,
-        };
-        if saved_by.is_some_and(is_gone) {
-            return Err(Status::Expired.because(format!("{file} was removed while it was read")));
-        }
-        let found = self.attempt.context.unless_unimported(file, found).await;
-        // The model starts from nothing then, and there is nothing that it could read to say so.
-        if number.is_none() && found.as_ref().is_err_and(|it| it.status == Status::NotCommitted) {
-            self.known_files.forget(file);
-        }
-        let found = found?;
-        // Opening has judged the newest.
-        if number.is_some() {
-            self.attempt.retrying(|| self.attempt.context.judge(file, &found)).await?;
-        }
-        Ok(Hold::new(&self.attempt, file, found))
-    }
-
-    /// Gives the checkpoint's arrays, if the call is one that asks for those.
-    async fn load(
-        &mut self,
-        summary: CallSummary,
-        kept: &KeptCheckpoint,
-    ) -> Result<Contents, SheafError> {
-        (self.attempt.report.checkpoint, self.attempt.report.file_size) = (kept.number, kept.size);
-        self.attempt.report.saved_by = Some(kept.attempt);
-        summary.check_size(kept.size)?;
-        if summary.bytes == 0 {
-            if !self.attempt.only_finds {
-                return Ok(Contents::default());
-            }
-            self.attempt.report.has_list = kept.has_list();
-            return self.attempt.arrays(kept).await;
-        }
-        let image = self.attempt.manifest(&kept.root).await?;
-        // The read may be running again after a repair. Each earlier pass has used up an epoch.
-        let first_pass = Pass(self.attempt.last_epoch.0 + 1);
-        let passes = self.planner().load(summary.sketch, kept.size, image, first_pass).await;
-        if passes.iter().any(|pass| pass.surveyed.is_some()) {
-            // Nodes that get no task may still have to relay, or to keep a page.
-            self.attempt.pool.introduce_all().await;
-        }
-        let mut phases = Phases::default();
-        for LoadPass { mut tasks, surveyed, moves } in passes {
-            if let Some(surveyed) = surveyed {
-                let readers = self.attempt.aggregators_in_line();
-                let mut found = self.survey(&surveyed.surveys(None, &readers)).await?;
-                found.extend(self.survey(&surveyed.surveys(Some(&found), &readers)).await?);
-                tasks = surveyed.tasks(&found, &self.attempt.aggregators_in_line());
-            }
-            self.transfer(&tasks, moves).await?;
-            phases.plan += self.attempt.report.phases.plan;
-            phases.transfer += self.attempt.report.phases.transfer;
-        }
-        self.attempt.report.phases = phases;
-        Ok(Contents::default())
-    }
-
-    async fn survey(&mut self, tasks: &[PlannedTask]) -> Result<Vec<Done>, SheafError> {
-        if tasks.is_empty() {
-            return Ok(Vec::new());
-        }
-        self.attempt.dispatch(tasks, self.domains).await?.into_iter().collect()
     }
 
     fn planner(&self) -> Planner<'_> {
