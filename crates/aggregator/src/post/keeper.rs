@@ -2,7 +2,6 @@
 //!
 //! All the pages that are in memory, kept or only still in use, fit in [`MemoryPlan::pages`].
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -34,8 +33,7 @@ type Merging = Shared<BoxFuture<'static, Merged>>;
 
 /// The pages of one leader.
 pub struct KeptPages {
-    /// The one that was asked about longest ago comes first.
-    kept: Mutex<VecDeque<((AttemptId, Page), Merging)>>,
+    kept: Mutex<Vec<((AttemptId, Page), Merging)>>,
     /// Pages are held for long. Without this limit they could leave no `parcels` for the bytes that arrive.
     allowance: Budget,
     parcels: Budget,
@@ -66,20 +64,22 @@ impl Post {
     pub(super) fn page(self: &Arc<Self>, attempt: AttemptId, page: Page) -> Merging {
         let mut kept = self.office().pages.kept.lock();
         kept.retain(|(_, merging)| !matches!(merging.peek(), Some(Err(_))));
-        let known = kept.iter().position(|(key, _)| *key == (attempt, page));
-        if let Some(known) = known.and_then(|place| kept.remove(place)) {
-            kept.push_back(known.clone());
-            return known.1;
+        if let Some((_, known)) = kept.iter().find(|(key, _)| *key == (attempt, page)) {
+            return known.clone();
         }
+        // A restart goes through the file in order, so the farthest page is done with. The one that has gone
+        // longest without an offer may instead have been merged ahead of its round.
+        let distance = |other: &Page| other.range.start.abs_diff(page.range.start);
+        kept.sort_by_key(|((of, other), _)| (*of != attempt, distance(other)));
         let footprint = |page| Buffer::footprint(length_of(page));
         let room = self.office().pages.allowance.total().saturating_sub(footprint(page));
         while kept.len() >= MOST_PAGES
             || kept.iter().map(|((_, page), _)| footprint(*page)).sum::<usize>() > room
         {
-            kept.pop_front();
+            kept.pop();
         }
         let merging = self.host.task(self.clone().merge(attempt, page)).boxed().shared();
-        kept.push_back(((attempt, page), merging.clone()));
+        kept.push(((attempt, page), merging.clone()));
         self.forget_pages_after(attempt);
         merging
     }

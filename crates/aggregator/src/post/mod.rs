@@ -11,6 +11,7 @@ mod cuts;
 mod keeper;
 mod outbox;
 mod receiving;
+mod stand_ins;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,12 +21,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use sheaf_core::message::aggregator::AggregatorError;
 use sheaf_core::message::post::{Delivery, Letter, Reply};
-use sheaf_core::scatter::{Groups, KEEPERS, straight_peers};
+use sheaf_core::scatter::{Groups, straight_peers};
 use sheaf_core::{AttemptId, Cluster, NodeId, timeouts};
 use sheaf_net::{Host, Watched};
 
 use self::outbox::{Leg, Outbox};
 pub use self::receiving::Office;
+pub use self::stand_ins::Failure;
 use crate::nodes::Nodes;
 
 /// A message with this part of a stripe costs about as much to send as its bytes cost to relay.
@@ -68,8 +70,8 @@ struct Detours {
     failed: BTreeSet<(NodeId, Hop)>,
     /// The bytes that each node has been sent in messages that were not short.
     sent: BTreeMap<NodeId, u64>,
-    /// How often each keeper has failed.
-    keeper_failures: BTreeMap<NodeId, u32>,
+    /// The keepers that have failed, and have not answered since.
+    failed_keepers: BTreeMap<NodeId, Failure>,
 }
 
 /// A letter with its bulk.
@@ -222,20 +224,6 @@ impl Post {
         let mut ways = Vec::from_iter([first].into_iter().chain(second));
         self.with_detours(attempt, |it| ways.sort_by_key(|hop| it.failed.contains(&(to, *hop))));
         ways
-    }
-
-    /// The node to ask about the page with this `number`: the first of those that have failed least.
-    pub fn keeper(&self, attempt: AttemptId, groups: Groups, number: u32) -> NodeId {
-        self.with_detours(attempt, |Detours { keeper_failures, .. }| {
-            let keepers = groups.keepers(number).take(KEEPERS);
-            keepers.min_by_key(|keeper| keeper_failures.get(keeper)).unwrap_or(NodeId(0))
-        })
-    }
-
-    pub fn note_failed_keeper(&self, attempt: AttemptId, keeper: NodeId) {
-        self.with_detours(attempt, |detours| {
-            *detours.keeper_failures.entry(keeper).or_default() += 1
-        });
     }
 
     fn with_detours<T>(&self, attempt: AttemptId, use_them: impl FnOnce(&mut Detours) -> T) -> T {

@@ -24,7 +24,7 @@ use sheaf_store::{Excerpt, SegmentReader, StoredWindow};
 use crate::meter::ByteCounter;
 use crate::nodes::Nodes;
 use crate::pipeline::{Overlap, Pipeline, few_at_a_time};
-use crate::post::{Post, wrong_reply};
+use crate::post::{Failure, Post, wrong_reply};
 use crate::resources::Resources;
 
 /// How many entries of a task are offered before they have memory.
@@ -255,15 +255,14 @@ impl Scattering {
             let deliveries = self.post.send(self.attempt, mail).await?.deliveries;
             for (place, delivery) in std::mem::take(&mut unasked).into_iter().zip(deliveries) {
                 let (keeper, answer) = &mut answers[place];
+                let asked = (*keeper, offers[place].1.page);
+                let blame = |failure| self.post.blame(self.attempt, asked, failure);
+                if Failure::of(&delivery).is_some_and(blame) && tries < KEEPERS {
+                    unasked.push(place);
+                    continue;
+                }
                 match delivery {
                     Ok(Reply::Wanted(Ok(wanted))) => *answer = wanted,
-                    Err(AggregatorError::Unreachable(..))
-                    | Ok(Reply::Wanted(Err(AggregatorError::Unreachable(..))))
-                        if tries < KEEPERS =>
-                    {
-                        self.post.note_failed_keeper(self.attempt, *keeper);
-                        unasked.push(place);
-                    }
                     Err(error) | Ok(Reply::Wanted(Err(error))) => return Err(error),
                     Ok(_) => return Err(wrong_reply(*keeper)),
                 }
