@@ -156,6 +156,8 @@ pub enum Scenario {
     LongQueues,
     /// A large save on machines of uneven speed, with at most one routine fault. All must end together.
     Uneven,
+    /// A large restart on another grid, beside nodes that are slow in turn. The servers must seldom be idle.
+    Waves,
     /// As `Uneven`, with four times the bytes: a sixteenth of Cirrus-9.
     UnevenLong,
     /// As `Uneven`, with four times the machines, so that a writer knows only some of the servers.
@@ -435,6 +437,7 @@ pub fn simulate(
         Scenario::CutLink => cluster = scripted::cut_link::cluster(),
         Scenario::Crawling => cluster = scripted::crawling::cluster(&rng),
         Scenario::SilentNode => cluster = scripted::silent_node::cluster(&rng),
+        Scenario::Waves => cluster = scripted::waves::cluster(),
         _ => {}
     }
     let needs_aggregators = matches!(

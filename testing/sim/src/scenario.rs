@@ -172,6 +172,7 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
             return crate::scripted::late_ends::crawl_through_aggregators(world).await;
         }
         Scenario::ShortStall => return crawling::stall_briefly(world).await,
+        Scenario::Waves => return crate::scripted::waves::play(world).await,
         Scenario::UnevenCrawl => return crawling::stall_in_turn(world).await,
         Scenario::RoomReturns => return room_returns::play(world).await,
         Scenario::RivalAndDeadJob => return room_returns::lose_to_rival(world).await,

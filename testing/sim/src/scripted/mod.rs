@@ -29,6 +29,7 @@ pub mod too_few;
 pub mod uneven;
 pub mod unsealed_draft;
 pub mod unverified;
+pub mod waves;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -64,6 +64,12 @@ impl World {
         *self.paces.first_contact.lock() = most;
     }
 
+    /// Whether the paced machine of `site` is sending or receiving a stripe.
+    pub fn is_busy(&self, site: Site) -> bool {
+        let machines = self.paces.machines.lock();
+        machines.get(&machine_of(site)).is_some_and(|machine| machine.busy_until > self.now())
+    }
+
     pub fn has_paced_machines(&self) -> bool {
         !self.paces.machines.lock().is_empty()
     }
