@@ -17,7 +17,7 @@ pub struct PlannedTask {
     pub stats: CellStats,
     /// If the task is for the bytes of one node, the fingerprint of all that node's pieces.
     pub owner: Option<Fingerprint>,
-    /// The aggregator in whose queue it starts, if the planner has chosen that.
+    /// The aggregator in whose queue it starts, if it reads in one of a scattered restart's rounds.
     pub first_in_line: Option<usize>,
 }
 

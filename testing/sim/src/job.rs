@@ -20,7 +20,9 @@ use sheaf_net::{Host, Watched};
 use crate::Promise;
 use crate::check::{Call, Loan, check_durability, check_promptness, note_repairs};
 use crate::fault_log::{Assured, Effect, Ended, Span, Writer};
-use crate::pattern::{Defect, File, Plan, Verb, add_header, add_overlaps, draw_layout, map_of};
+use crate::pattern::{
+    Defect, File, Plan, Verb, add_header, add_overlaps, draw_layout, many_pieces, map_of,
+};
 use crate::times::{OUTCOME_AFTER_DEATH, SILENCE};
 use crate::world::{Process, Site, Trigger, World};
 
@@ -433,6 +435,10 @@ impl Job {
                 Verb::Save { .. } => self.keep_gathered(&mut plan),
                 Verb::Load(_) if rng.one_in(3) => {
                     add_header(rng, &mut plan.layout, size, self.world.cluster.stripe)
+                }
+                Verb::Load(_) if rng.one_in(3) => {
+                    plan.layout =
+                        many_pieces(rng, self.nodes.len(), size, self.world.cluster.stripe)
                 }
                 Verb::Load(_) => {}
             }

@@ -190,6 +190,18 @@ pub fn draw_layout(rng: &SharedRng, ranks: usize, size: u64) -> Layout {
     layout
 }
 
+/// All of `0..size`, in enough pieces for a restart of several rounds, unless that would be very many.
+pub fn many_pieces(rng: &SharedRng, ranks: usize, size: u64, stripe: u64) -> Layout {
+    // A page has a piece for every four bytes of a stripe.
+    let count = (ranks as u64 * stripe / 4 * rng.within(2..=9)).min(3000);
+    let length = (size / count).max(1);
+    let mut layout = vec![Vec::new(); ranks];
+    for (number, start) in (0..size).step_by(length as usize).enumerate() {
+        layout[number % ranks].push(ByteRange::new(start, size.min(start + length)));
+    }
+    layout
+}
+
 /// The same bytes as `pieces` at the same positions, as the cells of a map.
 pub fn map_of(pieces: &[Piece]) -> Rows {
     let offsets = pieces.iter().flat_map(|piece| piece.offset..piece.offset + piece.length);

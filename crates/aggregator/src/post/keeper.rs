@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use sheaf_core::memory::MemoryPlan;
 use sheaf_core::message::aggregator::AggregatorError;
 use sheaf_core::message::post::{Content, Letter, MAX_REPLY_PIECES, Reply};
-use sheaf_core::scatter::{PAGES_KEPT, PIECE_BYTES, Page, PageMerge, PageWants};
+use sheaf_core::scatter::{MOST_SMALL_PAGES, PAGES_KEPT, PIECE_BYTES, Page, PageMerge, PageWants};
 use sheaf_core::{AttemptId, ByteRange, NodeId, timeouts};
 use sheaf_net::{Budget, Buffer, Permit};
 
@@ -24,7 +24,7 @@ const GROWTH: u32 = 4;
 /// take about as much as the stripe.
 const STRIPE_PER_LISTED: u64 = 8;
 /// However small pages are, no more are kept.
-const MOST_PAGES: usize = 8 * PAGES_KEPT;
+const MOST_PAGES: usize = MOST_SMALL_PAGES * PAGES_KEPT;
 
 /// A page, and its part of [`MemoryPlan::pages`].
 type Merged = Result<Arc<(PageWants<Buffer>, Permit)>, AggregatorError>;

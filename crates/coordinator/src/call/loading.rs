@@ -2,17 +2,14 @@
 
 use futures::FutureExt;
 use sheaf_core::arrays::Contents;
-use sheaf_core::message::aggregator::Done;
-use sheaf_core::message::post::Pass;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::summary::CallSummary;
-use sheaf_core::{AttemptId, Checkpoint, FileName, Outcome, Phases, Report, SheafError, Status};
+use sheaf_core::{AttemptId, Checkpoint, FileName, Outcome, Report, SheafError, Status};
 
 use super::RunningCall;
 use crate::events;
 use crate::hold::Hold;
-use crate::planner::LoadPass;
-use crate::task::PlannedTask;
+use crate::planner::LoadPlan;
 
 impl<'a> RunningCall<'a> {
     /// Gives the outcome that the catalog has recorded, or else an error that has yet to be recorded.
@@ -89,32 +86,14 @@ impl<'a> RunningCall<'a> {
         }
         let image = self.attempt.manifest(&kept.root).await?;
         // The read may be running again after a repair. Each earlier pass has used up an epoch.
-        let first_pass = Pass(self.attempt.last_epoch.0 + 1);
-        let passes = self.planner().load(summary.sketch, kept.size, image, first_pass).await;
-        if passes.iter().any(|pass| pass.surveyed.is_some()) {
+        let first_pass = self.attempt.last_epoch.0 + 1;
+        let plan = self.planner().load(summary.sketch, kept.size, image, first_pass).await;
+        let LoadPlan { tasks, rounds } = plan;
+        if rounds.is_some() {
             // Nodes that get no task may still have to relay, or to keep a page.
             self.attempt.pool.introduce_all().await;
         }
-        let mut phases = Phases::default();
-        for LoadPass { mut tasks, surveyed, moves } in passes {
-            if let Some(surveyed) = surveyed {
-                let readers = self.attempt.aggregators_in_line();
-                let mut found = self.survey(&surveyed.surveys(None, &readers)).await?;
-                found.extend(self.survey(&surveyed.surveys(Some(&found), &readers)).await?);
-                tasks = surveyed.tasks(&found, &self.attempt.aggregators_in_line());
-            }
-            self.transfer(&tasks, moves).await?;
-            phases.plan += self.attempt.report.phases.plan;
-            phases.transfer += self.attempt.report.phases.transfer;
-        }
-        self.attempt.report.phases = phases;
+        self.transfer(&tasks, rounds).await?;
         Ok(Contents::default())
-    }
-
-    async fn survey(&mut self, tasks: &[PlannedTask]) -> Result<Vec<Done>, SheafError> {
-        if tasks.is_empty() {
-            return Ok(Vec::new());
-        }
-        self.attempt.dispatch(tasks, self.domains).await?.into_iter().collect()
     }
 }

@@ -27,7 +27,7 @@ use crate::context::Context;
 use crate::hold::Hold;
 use crate::known_files::KnownFiles;
 use crate::managing::PassedOver;
-use crate::planner::{Moves, Planner, SavePlan};
+use crate::planner::{Moves, Planner, Rounds, SavePlan};
 use crate::retry::RetryPolicy;
 use crate::task::PlannedTask;
 use crate::tree::JobTree;
@@ -267,7 +267,7 @@ impl<'a> RunningCall<'a> {
             }
         };
         let ahead = self.attempt.context.backend.while_writing(self.attempt.id, &old);
-        let (done, ()) = try_join(self.transfer(&tasks, Moves::All), ahead.map(Ok)).await?;
+        let (done, ()) = try_join(self.transfer(&tasks, None), ahead.map(Ok)).await?;
         self.fingerprints.checked = fingerprint;
         let segments = done.iter().flat_map(|done| &done.segments);
         self.attempt.report.shrinkage = shrinkage_of(self.attempt.report.bytes, segments);
@@ -291,26 +291,19 @@ impl<'a> RunningCall<'a> {
         Planner { cluster: &attempt.context.cluster, tree: *tree, domains: *domains, key }
     }
 
-    /// Has the tasks done, and checks that what was moved adds up to what was declared.
+    /// Has the `tasks` done, and those of any `rounds`, and checks that what was moved adds up to what was declared.
     async fn transfer(
         &mut self,
         tasks: &[PlannedTask],
-        moves: Moves,
+        rounds: Option<Rounds>,
     ) -> Result<Vec<Done>, SheafError> {
         self.attempt.report.phases.plan = self.end_phase();
-        let results = self.attempt.dispatch(tasks, self.domains).await?;
-        let done: Vec<_> = results.into_iter().collect::<Result<_, _>>()?;
+        let scattered = rounds.as_ref().map_or(0, |rounds| rounds.bytes);
+        let results = self.attempt.dispatch_beside(tasks, self.domains, rounds).await?;
+        let done: Vec<_> = results.into_iter().take(tasks.len()).collect::<Result<_, _>>()?;
         self.attempt.report.phases.transfer = self.end_phase();
         let moved: u64 = done.iter().map(|done| done.bytes).sum();
-        let declared = match moves {
-            Moves::All => self.attempt.report.bytes,
-            Moves::Exactly(bytes) => bytes,
-            Moves::Some => moved.min(self.attempt.report.bytes),
-        };
-        if moved != declared {
-            return Err(Status::Corrupt
-                .because(format!("{declared} bytes were declared, but {moved} were moved")));
-        }
+        Moves::All.check(moved + scattered, self.attempt.report.bytes)?;
         Ok(done)
     }
 

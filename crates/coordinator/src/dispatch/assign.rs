@@ -14,7 +14,7 @@ impl Attempt<'_> {
     pub(super) fn schedule(&self, tasks: &[PlannedTask], domains: Domains) -> Schedule {
         let (aggregators, (up, down)) = (&self.pool.aggregators, self.aggregators_up_and_down());
         let pinned_to = |task: &usize| self.pinned_to(&tasks[*task]);
-        let is_free = |it: &usize| pinned_to(it).or(tasks[*it].first_in_line).is_none();
+        let is_free = |it: &usize| pinned_to(it).is_none();
         let free: Vec<_> = (0..tasks.len()).filter(is_free).collect();
         let stats: Vec<_> = free.iter().map(|task| &tasks[*task].stats).collect();
         let homes: Vec<_> = up.iter().map(|aggregator| aggregators[*aggregator].home).collect();
@@ -23,9 +23,6 @@ impl Attempt<'_> {
             queues[aggregator] = domain.into_iter().map(|index| free[index]).collect();
             // Checks come first, so that they end long before the transfer does.
             queues[aggregator].sort_by_key(|task| !matches!(*tasks[*task].task, Task::Check(_)));
-        }
-        for (task, planned) in tasks.iter().enumerate() {
-            planned.first_in_line.inspect(|aggregator| queues[*aggregator].push(task));
         }
 
         let stats: Vec<_> = tasks.iter().map(|task| &task.stats).collect();
@@ -52,17 +49,14 @@ impl Attempt<'_> {
             // Nobody hears whether the loser's syncs have failed, so the root then copies the task's files.
             schedule = schedule.with_race_cost(timeouts::folder_copy(bytes));
         }
-        if tasks.iter().any(|planned| matches!(*planned.task, Task::Survey(..))) {
-            // One that is late waits for a page or a first link, as its rival would.
-            schedule = schedule.with_race_cost(timeouts::FIRST_TASK_OVERDUE);
-        }
         let all: Vec<_> = tasks.iter().map(|planned| planned.task.clone()).collect();
-        schedule.with_needs(move |task, node| all[task].needs(node))
+        // The tasks that are added later scatter, and so need every node.
+        schedule.with_needs(move |task, node| all.get(task).is_none_or(|task| task.needs(node)))
     }
 
     /// The aggregators that may be [first in line](PlannedTask::first_in_line), each with its node if that
     /// is one of the job's.
-    pub fn aggregators_in_line(&self) -> Vec<(usize, Option<NodeId>)> {
+    pub(super) fn aggregators_in_line(&self) -> Vec<(usize, Option<NodeId>)> {
         let (up, _) = self.aggregators_up_and_down();
         up.into_iter().map(|index| (index, self.pool.aggregators[index].home)).collect()
     }

@@ -5,9 +5,11 @@ mod checks;
 mod fencer;
 mod late_files;
 mod quiet;
+mod rounds;
 #[cfg(test)]
 mod tests;
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -29,14 +31,17 @@ use self::checks::Checks;
 use self::fencer::Fencer;
 use self::late_files::LateFiles;
 use self::quiet::Probes;
+use self::rounds::Feed;
 use crate::attempt::Attempt;
 use crate::events;
+use crate::planner::Rounds;
 use crate::task::PlannedTask;
 
 /// Some tasks, while the aggregators do them.
 struct Dispatch<'d, 'a> {
     attempt: &'d mut Attempt<'a>,
-    tasks: &'d [PlannedTask],
+    tasks: Cow<'d, [PlannedTask]>,
+    feed: Option<Feed>,
     schedule: Schedule,
     results: Vec<Option<TaskResult>>,
     /// For each running grant, the handle that withdraws its request.
@@ -67,19 +72,30 @@ impl Attempt<'_> {
         tasks: &[PlannedTask],
         domains: Domains,
     ) -> Result<Vec<TaskResult>, SheafError> {
-        if self.pool.aggregators.is_empty() && !tasks.is_empty() {
+        self.dispatch_beside(tasks, domains, None).await
+    }
+
+    /// As [`Self::dispatch`], beside the tasks of any `rounds`, whose results come last.
+    pub async fn dispatch_beside(
+        &mut self,
+        tasks: &[PlannedTask],
+        domains: Domains,
+        rounds: Option<Rounds>,
+    ) -> Result<Vec<TaskResult>, SheafError> {
+        if self.pool.aggregators.is_empty() && (!tasks.is_empty() || rounds.is_some()) {
             return Err(Status::Unavailable.because("the cluster file has no server in service"));
         }
         let mut dispatch = Dispatch {
             schedule: self.schedule(tasks, domains),
             started: self.context.host.now(),
-            goal: self.goal(tasks),
+            goal: if rounds.is_some() { self.report.bytes } else { self.goal(tasks) },
             fencer: Fencer::new(self.context, self.id, self.target.clone()),
             checks: Checks::default(),
             late_files: LateFiles::of(self, tasks),
             probes: Probes::of(self),
             attempt: self,
-            tasks,
+            tasks: tasks.into(),
+            feed: rounds.map(|rounds| Feed::new(rounds, tasks.len())),
             results: vec![None; tasks.len()],
             withdrawals: BTreeMap::new(),
             tries: TaskTries::default(),
@@ -146,7 +162,7 @@ impl Dispatch<'_, '_> {
         let mut running = FuturesUnordered::new();
         let mut questions = FuturesUnordered::new();
         let mut probes = FuturesUnordered::new();
-        while !self.schedule.is_done() && self.gave_up.is_none() {
+        while self.has_tasks_left()? && self.gave_up.is_none() {
             for aggregator in self.aggregators_to_probe(host.now()) {
                 probes.push(async move { (aggregator, pool.answers_probe(aggregator).await) });
             }
@@ -252,10 +268,11 @@ impl Dispatch<'_, '_> {
         is_own || self.attempt.yielding.is_some()
     }
 
-    fn finished(&mut self, grant: Grant, result: TaskResult) {
+    fn finished(&mut self, grant: Grant, mut result: TaskResult) {
         let now = self.attempt.context.host.now();
         let Some(rivals) = self.schedule.finished(grant.epoch, now) else { return };
-        if let Ok(done) = &result {
+        if let Ok(done) = &mut result {
+            self.feed.iter_mut().for_each(|feed| feed.finished(grant.task, done));
             let node = self.tasks[grant.task].stats.sole_holder();
             events::task_done(self.attempt.id, grant, node, done.bytes, self.started..now);
             self.attempt.report.traffic += done.traffic;

@@ -8,13 +8,13 @@ use sheaf_core::durable::SavedCell;
 use sheaf_core::image::{Index, Part, Segment};
 use sheaf_core::layers::stack;
 use sheaf_core::message::aggregator::{Done, Task};
-use sheaf_core::message::post::Pass;
 use sheaf_core::plan::gather;
 use sheaf_core::testing::{KEY, cluster, segment};
 use sheaf_core::{NodeId, ServerId};
 use sheaf_format::Stored;
 use sheaf_net::MAX_HEAD;
 
+use super::LoadPlan;
 use super::tests::Counted;
 use super::*;
 
@@ -102,17 +102,11 @@ impl File {
 
     /// The tasks of a read, which must fit in frames.
     fn read(&self, ranges: &[ByteRange]) -> Vec<PlannedTask> {
-        let passes = Job(ranges.to_vec()).plan(async |planner, sketch| {
-            planner.load(sketch, self.size, self.image.clone(), Pass(1)).await
+        let LoadPlan { mut tasks, rounds } = Job(ranges.to_vec()).plan(async |planner, sketch| {
+            planner.load(sketch, self.size, self.image.clone(), 1).await
         });
         let readers = Vec::from_iter((0..16).map(|it| (it, Some(sheaf_core::NodeId(it as u32)))));
-        let mut tasks = Vec::new();
-        for pass in passes {
-            tasks.extend(pass.tasks);
-            let Some(surveyed) = pass.surveyed else { continue };
-            tasks.extend(surveyed.surveys(Some(&[]), &readers));
-            tasks.extend(surveyed.tasks(&[], &readers));
-        }
+        tasks.extend(rounds.into_iter().flat_map(|rounds| rounds.all_tasks(&readers)));
         fit_in_frames(&tasks);
         tasks
     }

@@ -1,33 +1,46 @@
 //! Planning a read: node by node, scattered, or by ranges of the file.
 
-use sheaf_core::ByteRange;
 use sheaf_core::image::Manifest;
 use sheaf_core::message::aggregator::{Cell, Task};
 use sheaf_core::message::job::TakeCensus;
-use sheaf_core::message::post::Pass;
 use sheaf_core::plan::{CellStats, Domains, Sketch, gather};
 use sheaf_core::scatter;
+use sheaf_core::{ByteRange, SheafError, Status};
 
-use super::Planner;
-use super::scattering::Surveyed;
+use super::{Planner, Rounds};
 use crate::task::PlannedTask;
 
-/// Tasks of a read, which must all be done before those of the next pass begin.
-pub struct LoadPass {
+/// The tasks of a read.
+pub struct LoadPlan {
     pub tasks: Vec<PlannedTask>,
-    /// What makes its tasks instead, if those depend on surveys.
-    pub surveyed: Option<Surveyed>,
-    pub moves: Moves,
+    /// Those that scatter the bytes which no other task reads.
+    pub rounds: Option<Rounds>,
 }
 
 /// How many bytes some tasks must take from the ranks, or give to them.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Moves {
     /// All that the ranks have declared.
     All,
     Exactly(u64),
     /// Those that one layer happens to hold.
     Some,
+}
+
+impl Moves {
+    /// Fails unless it allows that so many bytes have been `moved`, of `all` that the ranks have declared.
+    pub fn check(self, moved: u64, all: u64) -> Result<(), SheafError> {
+        let declared = match self {
+            Self::All => all,
+            Self::Exactly(bytes) => bytes,
+            Self::Some => moved.min(all),
+        };
+        if moved != declared {
+            return Err(Status::Corrupt
+                .because(format!("{declared} bytes were declared, but {moved} were moved")));
+        }
+        Ok(())
+    }
 }
 
 impl Planner<'_> {
@@ -38,10 +51,10 @@ impl Planner<'_> {
         sketch: Sketch,
         size: u64,
         image: Manifest,
-        first_pass: Pass,
-    ) -> Vec<LoadPass> {
+        first_pass: u32,
+    ) -> LoadPlan {
         let image = image.without_parts();
-        let in_one_pass = |tasks| vec![LoadPass { tasks, surveyed: None, moves: Moves::All }];
+        let in_one_pass = |tasks| LoadPlan { tasks, rounds: None };
         if let Some(tasks) = self.load_node_by_node(size, &image).await {
             return in_one_pass(tasks);
         }
@@ -49,9 +62,9 @@ impl Planner<'_> {
         if matches!(self.domains, Domains::Local | Domains::Gather)
             && self.tree.has_memory_to_scatter()
             && scatter::suits(self.cluster, &image, &cells)
-            && let Some(passes) = self.scatter(&image, &cells, first_pass).await
+            && let Some(plan) = self.scatter(&image, &cells, first_pass).await
         {
-            return passes;
+            return plan;
         }
         in_one_pass(self.load_by_ranges(&image, cells))
     }

@@ -1,6 +1,7 @@
 //! Turning a call into tasks for the aggregators. This file has what saves and reads share.
 
 mod load;
+mod rounds;
 mod save;
 mod scattering;
 
@@ -11,7 +12,8 @@ use sheaf_core::plan::gather::Holdings;
 use sheaf_core::plan::{self, CellStats, Census, Domains, Sketch};
 use sheaf_core::{ByteRange, Cluster};
 
-pub use self::load::{LoadPass, Moves};
+pub use self::load::{LoadPlan, Moves};
+pub use self::rounds::Rounds;
 pub use self::save::SavePlan;
 use crate::task::PlannedTask;
 use crate::tree::JobTree;

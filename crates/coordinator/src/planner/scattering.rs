@@ -1,104 +1,27 @@
-//! The tasks of a [scattered](sheaf_core::scatter) restart.
+//! Planning a [scattered](sheaf_core::scatter) restart.
 
-use std::sync::Arc;
-
-use sheaf_core::band::Band;
-use sheaf_core::fills::Fill;
+use sheaf_core::ByteRange;
 use sheaf_core::image::Manifest;
-use sheaf_core::message::aggregator::{Cell, Done, Task};
 use sheaf_core::message::job::TakeCensus;
-use sheaf_core::message::post::{Clearing, MAX_CLEARING_FILLS, Pass};
 use sheaf_core::plan::{CellStats, NodeSet};
-use sheaf_core::scatter::{self, Limits, Painting, Placed, Portion, ScatterPlan};
-use sheaf_core::{ByteRange, NodeId};
+use sheaf_core::scatter::{self, Limits};
 
-use super::{LoadPass, Moves, Planner};
-use crate::task::PlannedTask;
+use super::{LoadPlan, Planner, Rounds};
 
 /// How often cells are cut and counted anew. A byte that very many ranks want would be cut for ever.
 const RECOUNTS: usize = 4;
 /// The most parts in one census, so that its answer is no larger than any other's.
 const PARTS_AT_ONCE: usize = 1 << 14;
 
-/// An aggregator, and its node if that is one of the job's.
-type Reader = (usize, Option<NodeId>);
-
-/// A pass whose tasks depend on what its surveys find.
-pub struct Surveyed {
-    painting: Painting,
-    pass: Pass,
-    nodes: NodeSet,
-    /// Tasks that read other cells by ranges meanwhile.
-    beside: Vec<PlannedTask>,
-}
-
-impl Surveyed {
-    /// The surveys to make next, given what the earlier ones have `found`. Aggregators that are on no node of
-    /// the job have no use for any.
-    pub fn surveys(&self, found: Option<&[Done]>, readers: &[Reader]) -> Vec<PlannedTask> {
-        let bands = match found {
-            _ if readers.iter().all(|(_, home)| home.is_none()) => Vec::new(),
-            None => self.painting.probes(),
-            Some(found) => self.painting.surveys(portions_of(found)),
-        };
-        let survey = |band: Band| {
-            let cell = cell_of(Manifest::of([vec![band]]), &self.nodes);
-            let pages = self.painting.pages.meeting(cell.range);
-            planned(Task::Survey(cell, self.painting.grain(), pages), 0)
-        };
-        bands.into_iter().map(survey).collect()
-    }
-
-    /// Its own tasks, given what all surveys have `found`.
-    pub fn tasks(&self, found: &[Done], readers: &[Reader]) -> Vec<PlannedTask> {
-        let homes = Vec::from_iter(readers.iter().map(|(_, home)| *home));
-        let scatter = |Placed { reader, image, bytes }| {
-            let cell = cell_of(image, &self.nodes);
-            let pages = self.painting.pages.meeting(cell.range);
-            let first_in_line = Some(readers[reader].0);
-            PlannedTask { first_in_line, ..planned(Task::Scatter(cell, self.pass, pages), bytes) }
-        };
-        let placed = self.painting.place(portions_of(found), &homes);
-        self.beside.iter().cloned().chain(placed.into_iter().map(scatter)).collect()
-    }
-}
-
-impl LoadPass {
-    /// Adds `tasks` that read so many `bytes` by ranges, in cells that no pass touches.
-    fn add_loads(&mut self, tasks: Vec<PlannedTask>, bytes: u64) {
-        match &mut self.surveyed {
-            Some(surveyed) => surveyed.beside = tasks,
-            None => self.tasks.extend(tasks),
-        }
-        if let Moves::Exactly(all) = &mut self.moves {
-            *all += bytes;
-        }
-    }
-}
-
-fn portions_of(found: &[Done]) -> impl Iterator<Item = &Portion> {
-    found.iter().flat_map(|done| &done.portions)
-}
-
-fn cell_of(image: Manifest, nodes: &NodeSet) -> Cell {
-    let range = image.bands().map(Band::hull).reduce(ByteRange::cover).unwrap_or(ByteRange::ALL);
-    Cell { range, nodes: nodes.clone(), image, in_strands: false }
-}
-
-fn planned(task: Task, bytes: u64) -> PlannedTask {
-    let stats = CellStats { bytes, ..CellStats::default() };
-    PlannedTask { task: Arc::new(task), stats, owner: None, first_in_line: None }
-}
-
 impl Planner<'_> {
-    /// The passes that scatter the `cells` of `image`, numbered from `first` on, if any can be scattered.
-    /// The others are read by ranges, during the first pass.
+    /// The plan that scatters the `cells` of `image`, if any can be scattered. The others are read by ranges
+    /// meanwhile. See [`Rounds::of`] for `first_pass`.
     pub(super) async fn scatter(
         &self,
         image: &Manifest,
         cells: &[(ByteRange, CellStats)],
-        first: Pass,
-    ) -> Option<Vec<LoadPass>> {
+        first_pass: u32,
+    ) -> Option<LoadPlan> {
         let nodes = match self.cluster.aggregators_in_job {
             true => self.cluster.aggregators.len(),
             false => {
@@ -126,36 +49,8 @@ impl Planner<'_> {
         for (_, stats) in cells.iter_mut().filter(|(range, _)| !is_left(range)) {
             *stats = CellStats::default();
         }
-        let bytes = cells.iter().map(|(_, stats)| stats.bytes).sum();
         let tasks = self.load_by_ranges(image, cells);
-        let mut passes = Self::passes_of(plan, nodes, first);
-        passes.first_mut()?.add_loads(tasks, bytes);
-        Some(passes)
-    }
-
-    fn passes_of(plan: ScatterPlan, node_count: usize, first: Pass) -> Vec<LoadPass> {
-        // Any node may want bytes of a segment, keep one of its pages, or relay for it.
-        let mut nodes = NodeSet::default();
-        for node in 0..node_count as u32 {
-            nodes.merge(&NodeSet::of(NodeId(node)));
-        }
-        let mut passes = Vec::new();
-        if !plan.clearing.is_empty() {
-            let clear = |fills: &[Fill]| {
-                let clearing = Arc::new(Clearing { pass: first, fills: fills.to_vec() });
-                planned(Task::Clear(cell_of(Manifest::default(), &nodes), clearing), 0)
-            };
-            let tasks = plan.clearing.chunks(MAX_CLEARING_FILLS).map(clear).collect();
-            passes.push(LoadPass { tasks, surveyed: None, moves: Moves::Exactly(plan.bytes) });
-        }
-        for painting in plan.paintings {
-            let moves = painting.bytes.map_or(Moves::Some, Moves::Exactly);
-            let pass = Pass(first.0 + passes.len() as u32);
-            let surveyed =
-                Some(Surveyed { painting, pass, nodes: nodes.clone(), beside: Vec::new() });
-            passes.push(LoadPass { tasks: Vec::new(), surveyed, moves });
-        }
-        passes
+        Some(LoadPlan { tasks, rounds: Some(Rounds::of(plan, nodes, first_pass)) })
     }
 }
 

@@ -5,7 +5,6 @@ use futures::future::BoxFuture;
 use sheaf_core::fingerprint::Fingerprint;
 use sheaf_core::layers::stack;
 use sheaf_core::message::aggregator::{Done, Task};
-use sheaf_core::message::post::Pass;
 use sheaf_core::testing::{KEY, cluster, segment};
 use sheaf_core::{AttemptId, NodeId};
 
@@ -83,7 +82,7 @@ impl Job {
 
     fn load(&self, image: Manifest) -> Vec<PlannedTask> {
         self.plan(Domains::Local, async |planner, sketch| {
-            planner.load(sketch, self.bytes, image, Pass(1)).await.remove(0).tasks
+            planner.load(sketch, self.bytes, image, 1).await.tasks
         })
     }
 }
@@ -202,11 +201,9 @@ fn cells_with_more_pieces_than_a_page_are_cut_and_counted_anew() {
     let image = Manifest::of([vec![sheaf_core::band::Band::whole(whole)]]);
 
     let planner = Planner { cluster: &cluster, tree: &job, domains: Domains::Local, key: KEY };
-    let passes = planner.scatter(&image, &cells, Pass(0)).now_or_never().flatten().unwrap();
+    let plan = planner.scatter(&image, &cells, 0).now_or_never().flatten().unwrap();
     let mut pages = std::collections::BTreeMap::new();
-    for planned in
-        passes.iter().flat_map(|it| it.surveyed.as_ref().unwrap().tasks(&[], &[(0, None)]))
-    {
+    for planned in plan.rounds.unwrap().all_tasks(&[(0, None)]) {
         let Task::Scatter(_, _, some) = &*planned.task else { panic!("{:?}", planned.task) };
         pages.extend(some.iter().map(|(_, page)| (page.range, u64::from(page.pieces))));
     }
@@ -214,4 +211,51 @@ fn cells_with_more_pieces_than_a_page_are_cut_and_counted_anew() {
     for (range, pieces) in pages {
         assert!((range.len() / job.piece..=1024).contains(&pieces), "{pieces} in {range}");
     }
+}
+
+/// The rounds of two layers, for one node that wants eight pages of 8 MiB.
+fn eight_rounds() -> Rounds {
+    let cluster = Cluster { aggregators_in_job: true, ..cluster(10, 1) };
+    let all = ByteRange::at(0, 64 * MIB);
+    let layer = |serial, bytes| vec![sheaf_core::band::Band::whole(segment(serial, all, bytes))];
+    let image = Manifest::of([layer(1, MIB), layer(0, all.len())]);
+    let stats = CellStats { bytes: 8 * MIB, pieces: 200_000, ..CellStats::default() };
+    let cell = |number| (ByteRange::at(number * 8 * MIB, 8 * MIB), stats.clone());
+    let cells = Vec::from_iter((0..8).map(cell));
+    Rounds::of(sheaf_core::scatter::plan(&cluster, 1, &image, &cells).unwrap(), 1, 10)
+}
+
+/// Ends each task that has `ended` with so many bytes. Gives the round and the pass of each that then begins.
+fn begun_after(
+    rounds: &mut Rounds,
+    ended: &[(usize, u64)],
+) -> Result<Vec<(usize, u32)>, sheaf_core::SheafError> {
+    for &(task, bytes) in ended {
+        rounds.finished(task, &mut Done { bytes, ..Done::default() });
+    }
+    let outline = |(round, planned): (usize, crate::task::PlannedTask)| {
+        let Task::Scatter(cell, pass, _) = &*planned.task else { panic!("{:?}", planned.task) };
+        assert!(pass.range.contains(cell.range));
+        (round, pass.number)
+    };
+    Ok(rounds.next_tasks(&[(0, None)])?.into_iter().map(outline).collect())
+}
+
+#[test]
+fn rounds_overlap_with_their_layers_in_order_and_none_begins_five_after_an_unfinished_one() {
+    let mut rounds = eight_rounds();
+    let mut after = |ended: &[_]| begun_after(&mut rounds, ended).unwrap();
+    assert_eq!(after(&[]), [(0, 11), (1, 11), (2, 11), (3, 11), (4, 11)]);
+    assert_eq!(after(&[(1, 8 * MIB)]), [(1, 12)]);
+    assert_eq!(after(&[(5, 100)]), []);
+    assert_eq!(after(&[(0, 8 * MIB)]), [(0, 12)]);
+    assert_eq!(after(&[(6, 100)]), [(5, 11), (6, 11)]);
+}
+
+#[test]
+fn a_round_that_lacks_a_byte_fails_the_read() {
+    let mut rounds = eight_rounds();
+    begun_after(&mut rounds, &[]).unwrap();
+    let error = begun_after(&mut rounds, &[(3, 8 * MIB - 1)]).unwrap_err();
+    assert_eq!(error.status, sheaf_core::Status::Corrupt);
 }

@@ -25,9 +25,14 @@ pub const MAX_MESSAGE_PIECES: usize = 1 << 14;
 /// The most fills in one [`Clearing`].
 pub const MAX_CLEARING_FILLS: usize = 1 << 10;
 
-/// Orders the passes of one call. A rank takes no bytes of a pass once it has taken any of a later one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Pass(pub u32);
+/// One pass of a call. A rank takes none of its bytes once it has any of a later pass over the same range.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pass {
+    /// Orders the passes whose ranges meet.
+    pub number: u32,
+    /// All its bytes are in this range of the file.
+    pub range: ByteRange,
+}
 
 /// One request to one node.
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -62,6 +62,17 @@ pub fn assign_domains(
     cells: &[&CellStats],
     homes: &[Option<NodeId>],
 ) -> Vec<Vec<usize>> {
+    assign_part(domains, cells, homes, 0)
+}
+
+/// As [`assign_domains`], for a part of a call in whose other parts each aggregator has a share of `elsewhere`.
+/// One may use that up on cells that only its node holds, since the node may hold less of the other parts.
+pub(crate) fn assign_part(
+    domains: Domains,
+    cells: &[&CellStats],
+    homes: &[Option<NodeId>],
+    elsewhere: u64,
+) -> Vec<Vec<usize>> {
     let runs = match domains {
         Domains::Contiguous => equal_runs(cells, homes.len()),
         _ => (0..cells.len()).map(|cell| cell..cell + 1).collect(),
@@ -78,7 +89,11 @@ pub fn assign_domains(
     let mut unassigned: BTreeMap<usize, Range<usize>> = runs.into_iter().enumerate().collect();
     for (run, aggregator) in claims(&unassigned, cells, homes) {
         let (load, domain) = &mut assigned[aggregator];
-        if unassigned.get(&run).is_some_and(|cells| has_room(*load, cost_of(cells))) {
+        let fits = |run: &Range<usize>| {
+            let lent = cells[run.start].sole_holder().map_or(0, |_| elsewhere);
+            has_room(u64::saturating_sub(*load, lent), cost_of(run))
+        };
+        if unassigned.get(&run).is_some_and(fits) {
             let run = unassigned.remove(&run).unwrap_or_default();
             *load += cost_of(&run);
             domain.extend(run);

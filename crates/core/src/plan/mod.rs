@@ -25,6 +25,7 @@ pub use cells::{cut, divide, whole_stripes};
 pub(crate) use census::Counts;
 pub use census::{CellStats, Census, Holding, NodeSet};
 pub use cost::cost;
+pub(crate) use domains::assign_part;
 pub use domains::{Domains, assign_domains};
 pub use locality::{merge_stretches, stretches};
 pub use sketch::Sketch;

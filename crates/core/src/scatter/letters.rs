@@ -106,7 +106,7 @@ mod tests {
             let expected = Vec::from_iter(dabs.iter().flat_map(bytes_of));
 
             let mut found = Vec::new();
-            for batch in (Batches { dabs: &mut dabs, pass: Pass(0), most_bulk }) {
+            for batch in (Batches { dabs: &mut dabs, pass: Pass { number: 0, range: ByteRange::ALL }, most_bulk }) {
                 prop_assert!(batch.bulk <= most_bulk);
                 for (Letter { to, content }, spans) in batch.letters {
                     let bulk = Vec::from_iter(spans.iter().flat_map(|span| span.start..span.end));

@@ -8,9 +8,10 @@
 //! - A *survey* first asks that of a few bytes in each [`Portion`] of a segment, if that pays. The portion is then
 //!   [placed](Painting::place) on the node that wants most of it, in tasks that get smaller towards the end.
 //! - Everything travels in [letters](crate::message::post), through the [`Groups`] of the run.
+//! - The pages are read in *rounds*, of which a few are [live](LIVE_ROUNDS) at once.
 //! - Layers are painted over each other in the ranks' own memory, the oldest first, in *passes*
-//!   ([`plan`]). A pass starts when the one before is done. A revoked task may still send bytes of that
-//!   one, which is why ranks refuse those of an earlier [`Pass`](crate::message::post::Pass).
+//!   ([`plan`]). A pass starts when the one before it in its round is done. A revoked task may still send
+//!   bytes of that one, which is why ranks refuse them ([`TakenPasses`]).
 
 mod groups;
 mod letters;
@@ -20,6 +21,7 @@ mod pages;
 mod passes;
 mod placing;
 mod survey;
+mod taken;
 #[cfg(test)]
 mod tests;
 mod wants;
@@ -28,8 +30,9 @@ pub use groups::{Groups, straight_peers};
 pub use letters::{Batch, Batches};
 pub use marks::Marks;
 pub use offers::{Dab, Offered, Offers};
-pub use pages::{KEEPERS, PAGES_KEPT, Page, Pages, most_pieces};
+pub use pages::{KEEPERS, LIVE_ROUNDS, MOST_SMALL_PAGES, PAGES_KEPT, Page, Pages, most_pieces};
 pub use passes::{Limits, ScatterPlan, is_dense, parts_of_crowded, plan, suits};
 pub use placing::{Painting, Placed};
 pub use survey::{Portion, Survey};
+pub use taken::TakenPasses;
 pub use wants::{PIECE_BYTES, PageMerge, PageWants};

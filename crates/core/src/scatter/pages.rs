@@ -14,6 +14,10 @@ use crate::{ByteRange, Cluster, NodeId};
 pub const KEEPERS: usize = 3;
 /// For how many of the largest pages a node has memory.
 pub const PAGES_KEPT: usize = 6;
+/// How many rounds are read at once. A node keeps a page for each, and has room for one of a keeper that has failed.
+pub const LIVE_ROUNDS: usize = PAGES_KEPT - 1;
+/// So many small pages may take the place of one of the largest.
+pub const MOST_SMALL_PAGES: usize = 8;
 
 /// The most pieces that a page may have.
 pub fn most_pieces(cluster: &Cluster) -> u64 {
@@ -49,6 +53,18 @@ struct SentPages(u32, Vec<Page>);
 impl Pages {
     pub(super) fn new(list: Vec<Page>) -> Self {
         Self { first: 0, part: 0..list.len(), list: list.into() }
+    }
+
+    /// The pages cut into rounds, in each of which so many `nodes` keep no more than one of the largest.
+    pub(super) fn rounds(&self, cluster: &Cluster, nodes: usize) -> impl Iterator<Item = Self> {
+        // A buffer may take as much as the next power of two.
+        let largest =
+            self.iter().map(|(_, page)| page.pieces).max().unwrap_or(1).next_power_of_two();
+        let each = (most_pieces(cluster) as usize / largest as usize).clamp(1, MOST_SMALL_PAGES);
+        let (start, all) = (self.part.start, self.part.len());
+        let count = all.div_ceil(nodes.max(1) * each);
+        let cut = move |round| start + all * round / count;
+        (0..count).map(move |round| Self { part: cut(round)..cut(round + 1), ..self.clone() })
     }
 
     /// Those that meet `range`.

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use super::placing::equal_parts;
-use super::{PAGES_KEPT, Page, Pages, Painting, most_pieces, straight_peers};
+use super::{Page, Pages, Painting, most_pieces, straight_peers};
 use crate::band::Band;
 use crate::fills::{self, Fill};
 use crate::image::Manifest;
@@ -40,7 +40,7 @@ pub struct ScatterPlan {
     pub bytes: u64,
     /// What the ranks must first give all those bytes, if no layer may hold some of them.
     pub clearing: Vec<Fill>,
-    /// The passes after that, in order.
+    /// The passes after that, by their rounds, and within a round the oldest layer's first.
     pub paintings: Vec<Painting>,
     /// The cells that are left to be read by ranges, in order.
     pub by_ranges: Vec<ByteRange>,
@@ -112,16 +112,18 @@ pub fn plan(
     let needs_clearing = !is_dense(image.layers.last()?, hull);
     let cleared = hull.without(&by_ranges).filter(|_| needs_clearing);
     let clearing = cleared.flat_map(|range| fills::covering(&image.fills, range)).collect();
-    let mut paintings = Vec::new();
-    // Each node leaves room for a page of a keeper that has failed. If that is not enough for all pages,
-    // all layers are read within some before the next are merged.
-    let rounds = pages.len().div_ceil(nodes.max(1) * (PAGES_KEPT - 1));
-    for round in pages.chunks(pages.len().div_ceil(rounds)) {
-        let pages = Pages::new(round.iter().map(Counted::page).collect());
-        let mut bytes = (!needs_clearing).then(|| round.iter().map(|page| page.bytes).sum());
-        let layers = image.layers.iter().rev();
-        paintings.extend(layers.filter_map(|it| Painting::of(cluster, it, &pages, bytes.take())));
+    let all = Pages::new(pages.iter().map(Counted::page).collect());
+    let mut layers = Vec::from_iter(image.layers.iter().rev().map(|layer| (layer, Vec::new())));
+    for (number, round) in all.rounds(cluster, nodes).enumerate() {
+        let wanted = round.iter().map(|(page, _)| pages[page as usize].bytes);
+        let mut bytes = (!needs_clearing).then(|| wanted.sum());
+        for (layer, paintings) in &mut layers {
+            paintings.extend(Painting::of(cluster, layer, (number, &round), bytes.take()));
+        }
     }
+    layers.iter_mut().for_each(|(_, paintings)| Painting::join(paintings));
+    let mut paintings = Vec::from_iter(layers.into_iter().flat_map(|(_, paintings)| paintings));
+    paintings.sort_by_key(|painting| painting.round);
     let bytes = pages.iter().map(|page| page.bytes).sum();
     Some(ScatterPlan { bytes, clearing, paintings, by_ranges })
 }

@@ -7,15 +7,21 @@ use std::collections::BTreeMap;
 use super::{Pages, Portion};
 use crate::band::{Band, Member, bands_within};
 use crate::image::Manifest;
-use crate::plan::{CellStats, Domains, assign_domains};
+use crate::plan::{CellStats, Domains, assign_part};
 use crate::range::scale;
 use crate::{ByteRange, Cluster, NodeId, ObjectId};
 
 /// A task has at most this part of an aggregator's share. Less is then lost with each.
 const TASKS_A_SHARE: u64 = 8;
+/// And at most this part of its share of one round, so that no round waits for long for its last task.
+const TASKS_A_ROUND: u64 = 2;
 /// Its last tasks have about this part. Whoever is done early takes those, so all end together.
 const PORTIONS_A_SHARE: u64 = 64;
-/// A task has at most this part of what its aggregator has left.
+/// A round has at least so many portions for each aggregator.
+const PORTIONS_A_ROUND: u64 = 4;
+/// A node is the *taker* of bytes if it wants all but this part of them.
+const LEFT_TO_OTHERS: u64 = 4;
+/// A task has at most this part of what its aggregator has left for its taker.
 const PART_OF_REST: u64 = 3;
 /// So many segments are surveyed first.
 const PROBES: usize = 3;
@@ -27,7 +33,9 @@ const MAX_SEGMENTS: usize = 1 << 10;
 /// The pass in which one layer is read within some pages.
 #[derive(Debug)]
 pub struct Painting {
-    /// The pages. All fit in their keepers' memory at once.
+    /// The number of its round.
+    pub round: usize,
+    /// The pages of that round.
     pub pages: Pages,
     /// How many bytes the ranks must get, if the layer holds all that they want in the pages.
     pub bytes: Option<u64>,
@@ -35,6 +43,9 @@ pub struct Painting {
     bands: Vec<Band>,
     /// About how many bytes that is for each aggregator.
     share: u64,
+    /// The same in all rounds, and in the later ones.
+    whole_share: u64,
+    later_share: u64,
     group: u64,
     is_surveyed: bool,
 }
@@ -48,6 +59,8 @@ pub struct Placed {
     pub image: Manifest,
     /// About how many bytes that is.
     pub bytes: u64,
+    /// The node that wants nearly all of them, if one is known to.
+    pub taker: Option<NodeId>,
 }
 
 /// Consecutive portions of one segment, which have one reader.
@@ -64,7 +77,7 @@ impl Painting {
     pub(super) fn of(
         cluster: &Cluster,
         layer: &[Band],
-        pages: &Pages,
+        (round, pages): (usize, &Pages),
         bytes: Option<u64>,
     ) -> Option<Self> {
         let is_needed = |hull: ByteRange| pages.meeting(hull).iter().next().is_some();
@@ -77,12 +90,38 @@ impl Painting {
         // Less is read in about the time that a survey takes.
         let is_surveyed = readers > 1 && share >= group / 2;
         let pages = pages.clone();
-        (!bands.is_empty()).then_some(Self { pages, bytes, bands, share, group, is_surveyed })
+        (!bands.is_empty()).then_some(Self {
+            round,
+            pages,
+            bytes,
+            bands,
+            share,
+            whole_share: share,
+            later_share: 0,
+            group,
+            is_surveyed,
+        })
+    }
+
+    /// Tells the `paintings` of one layer, which are in order, how much the others have.
+    pub(super) fn join(paintings: &mut [Self]) {
+        let whole = paintings.iter().map(|painting| painting.share).sum();
+        let mut left = whole;
+        for painting in paintings {
+            left -= painting.share;
+            (painting.whole_share, painting.later_share) = (whole, left);
+        }
+    }
+
+    /// What so many `bytes` of this round stand for in rounds that have this `share`.
+    fn scaled_to(&self, share: u64, bytes: u64) -> u64 {
+        let scaled = u128::from(bytes) * u128::from(share) / u128::from(self.share.max(1));
+        scaled.try_into().unwrap_or(u64::MAX)
     }
 
     /// The least bytes in a portion.
     pub fn grain(&self) -> u64 {
-        (self.share / PORTIONS_A_SHARE).max(self.group / 2)
+        (self.whole_share / PORTIONS_A_SHARE).min(self.share / PORTIONS_A_ROUND).max(self.group / 2)
     }
 
     /// The few segments to survey first.
@@ -112,8 +151,8 @@ impl Painting {
         rest.flat_map(|band| bundle(&band, self.share)).collect()
     }
 
-    /// The tasks, given what the surveys have `found`, for aggregators with these `homes`. Each
-    /// aggregator's come in the order in which it is to read them.
+    /// The tasks, given what the surveys have `found`, for aggregators with these `homes`. Those
+    /// that one aggregator has for one taker come in the order in which it is to read them.
     pub fn place<'a>(
         &self,
         found: impl Iterator<Item = &'a Portion>,
@@ -129,16 +168,27 @@ impl Painting {
             }
         }
         let wanted = portions.iter().flat_map(|(.., all)| all).map(|(_, stats)| stats.bytes);
-        let most = wanted.sum::<u64>() / homes.len().max(1) as u64 / TASKS_A_SHARE;
+        let share = wanted.sum::<u64>() / homes.len().max(1) as u64;
+        let whole_share = self.scaled_to(self.whole_share, share);
+        let most = (whole_share / TASKS_A_SHARE).min(share / TASKS_A_ROUND);
         let mut lots = Vec::new();
         for (band, member, portions) in portions {
             add_lots(band, member, portions, most, &mut lots);
         }
+        for Lot { stats, .. } in &mut lots {
+            let enough = stats.bytes - stats.bytes / LEFT_TO_OTHERS;
+            if let Some(&(taker, _)) = stats.top.first().filter(|(_, bytes)| *bytes >= enough) {
+                stats.top = vec![(taker, stats.bytes)];
+            }
+        }
         let stats = Vec::from_iter(lots.iter().map(|lot| &lot.stats));
+        let domains = assign_part(Domains::Local, &stats, homes, whole_share.saturating_sub(share));
         let mut tasks = Vec::new();
-        for (reader, own) in assign_domains(Domains::Local, &stats, homes).into_iter().enumerate() {
+        for (reader, own) in domains.into_iter().enumerate() {
             let own = Vec::from_iter(own.into_iter().map(|lot| &lots[lot]));
-            self.add_tasks(reader, &own, most, &mut tasks);
+            for (taker, lots) in by_taker(&own, self.group / 2) {
+                self.add_tasks((reader, taker), &lots, most, &mut tasks);
+            }
         }
         tasks
     }
@@ -170,9 +220,16 @@ impl Painting {
         equal_parts(rest, count).zip(sizes.map(stats)).collect()
     }
 
-    /// Cuts all the `lots` of one `reader` into tasks, of about `most` bytes at first.
-    fn add_tasks(&self, reader: usize, lots: &[&Lot], most: u64, tasks: &mut Vec<Placed>) {
-        let mut left: u64 = lots.iter().map(|lot| lot.stats.bytes).sum();
+    /// Cuts the `lots` that one `reader` has for one `taker` into tasks, of about `most` bytes at first.
+    fn add_tasks(
+        &self,
+        (reader, taker): (usize, Option<NodeId>),
+        lots: &[&Lot],
+        most: u64,
+        tasks: &mut Vec<Placed>,
+    ) {
+        let bytes: u64 = lots.iter().map(|lot| lot.stats.bytes).sum();
+        let mut left = bytes.saturating_add(self.scaled_to(self.later_share, bytes));
         let numbered = lots.iter().enumerate();
         let mut portions = numbered
             .flat_map(|(lot, it)| it.portions.iter().map(move |one| (lot, *one)))
@@ -196,9 +253,31 @@ impl Painting {
                 Some(vec![part_of(lots[lot].band, lots[lot].member, range)?])
             };
             let image = Manifest::of(parts.into_iter().filter_map(layer));
-            tasks.extend((!image.layers.is_empty()).then_some(Placed { reader, image, bytes }));
+            tasks.extend((!image.layers.is_empty()).then_some(Placed {
+                reader,
+                image,
+                bytes,
+                taker,
+            }));
         }
     }
+}
+
+/// The `lots` by their takers. A node that has fewer than `least` bytes of them counts as none.
+fn by_taker<'l, 'a>(
+    lots: &[&'l Lot<'a>],
+    least: u64,
+) -> BTreeMap<Option<NodeId>, Vec<&'l Lot<'a>>> {
+    let mut sums = BTreeMap::<_, u64>::new();
+    for lot in lots {
+        *sums.entry(lot.stats.sole_holder()).or_default() += lot.stats.bytes;
+    }
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for lot in lots {
+        let taker = lot.stats.sole_holder().filter(|taker| sums[&Some(*taker)] >= least);
+        groups.entry(taker).or_default().push(*lot);
+    }
+    groups
 }
 
 /// What `member` has of `band` within `range`, which lies in its hull.

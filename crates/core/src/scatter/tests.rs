@@ -258,6 +258,23 @@ fn a_node_reads_what_it_wants_most_in_tasks_that_get_smaller() {
     }
 }
 
+#[test]
+fn a_separate_aggregator_reads_for_its_own_node_and_one_other_in_tasks_of_their_own() {
+    let all_of = |serial: u32, n: u64| {
+        let mut portion = portion(serial, (n + 1) * 128 * MIB, 16 * MIB, serial);
+        portion.stats.top[0].1 = 15 * MIB;
+        portion
+    };
+    let found = Vec::from_iter((0..8).flat_map(|serial| (0..64).map(move |n| all_of(serial, n))));
+    let mut takers = vec![BTreeSet::new(); 4];
+    for task in large_painting().place(found.iter(), &homes(4)) {
+        let serial = |band: &Band| band.members().next().unwrap().segment.id.serial;
+        assert!(task.image.bands().all(|band| Some(NodeId(serial(band))) == task.taker));
+        takers[task.reader].extend(task.taker.map(|node| node.0));
+    }
+    assert_eq!(takers, [[0, 4], [1, 5], [2, 6], [3, 7]].map(BTreeSet::from));
+}
+
 proptest! {
     #[test]
     fn every_byte_is_in_one_task_whatever_surveys_have_found(
@@ -280,10 +297,36 @@ proptest! {
 }
 
 #[test]
-fn a_million_pieces_a_node_are_read_in_one_round() {
+fn a_million_pieces_a_node_are_read_in_rounds_that_can_all_be_live() {
     let image = Manifest::of([vec![Band::whole(segment(0, ByteRange::at(0, 1 << 37), 1 << 37))]]);
     let plan = plan(&job(512), 512, &image, &cells(0..16_384, 30_000)).unwrap();
-    assert_eq!(plan.paintings.len(), 1);
+    assert!((2..=LIVE_ROUNDS).contains(&plan.paintings.len()), "{}", plan.paintings.len());
+}
+
+proptest! {
+    #[test]
+    fn the_live_rounds_leave_every_keeper_room_for_one_more_page(
+        pieces in prop::collection::vec(1..=262_144u64, 1..300),
+        divisor in 1..20u64,
+        nodes in 1..9u16,
+    ) {
+        // Every second cell is not read, so that each of the others is a page.
+        let cell = |(number, pieces): (u64, u64)| cells(2 * number..2 * number + 1, pieces.div_ceil(divisor));
+        let cells = Vec::from_iter((0..).zip(pieces).flat_map(cell));
+        let image = Manifest::of([vec![whole(ByteRange::at(0, 1 << 37))]]);
+        let paintings = plan(&job(nodes), nodes.into(), &image, &cells).unwrap().paintings;
+        let pages = paintings.iter().flat_map(page_ranges);
+        prop_assert!(pages.eq(cells.iter().map(|(range, _)| *range)));
+        for live in paintings.windows(LIVE_ROUNDS.min(paintings.len())) {
+            let mut kept = vec![0; nodes.into()];
+            for (number, page) in live.iter().flat_map(|painting| painting.pages.iter()) {
+                let keeper = Groups::of(nodes.into()).keepers(number).next().unwrap();
+                kept[keeper.0 as usize] += u64::from(page.pieces.next_power_of_two());
+            }
+            let most = (PAGES_KEPT as u64 - 1) * most_pieces(&job(nodes));
+            prop_assert!(kept.iter().all(|pieces| *pieces <= most), "{kept:?}");
+        }
+    }
 }
 
 #[test]
@@ -321,10 +364,13 @@ fn layers_are_painted_oldest_first_in_each_round_of_pages_and_over_zeros_if_ther
         let is_gathered = it.place([].iter(), &homes(1))[0].image.fingerprint_key().is_some();
         (it.pages.hull().start / MIB, is_gathered, it.bytes)
     };
-    assert_eq!(
-        Vec::from_iter(plan.paintings.iter().map(outline)),
-        [(0, true, None), (0, false, None), (32, true, None), (32, false, None)]
-    );
+    let mut expected = Vec::new();
+    for start in (0..64).step_by(8) {
+        // Only the first round and the last have bytes outside the hole.
+        expected.extend([0, 56].contains(&start).then_some((start, true, None)));
+        expected.push((start, false, None));
+    }
+    assert_eq!(Vec::from_iter(plan.paintings.iter().map(outline)), expected);
 }
 
 fn page_ranges(painting: &Painting) -> Vec<ByteRange> {

@@ -13,11 +13,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use sheaf_core::message::job::{PingRanks, RollCall, SharedName, Stale};
-use sheaf_core::message::post::Pass;
 use sheaf_core::message::share::{
     CopyResult, CopyShared, CopySheet, Direction, GivePacket, NotMoved, RankPlaces, RankRanges,
     TakePacket,
 };
+use sheaf_core::scatter::TakenPasses;
 use sheaf_core::table::Table;
 use sheaf_core::tree::Attendance;
 use sheaf_core::{AttemptId, ByteRange};
@@ -48,7 +48,7 @@ pub struct Lender {
     /// The leader's memory that this rank has mapped so far.
     slabs: Mutex<Vec<SharedMemory>>,
     /// The latest pass of which the rank has taken bytes, and its call.
-    newest_pass: Mutex<Option<(AttemptId, Pass)>>,
+    passes: Mutex<Option<(AttemptId, TakenPasses)>>,
     pub attendance: Mutex<Attendance>,
 }
 
@@ -70,7 +70,7 @@ impl Lender {
             loan: RwLock::default(),
             budget: Budget::new(room),
             slabs: Mutex::default(),
-            newest_pass: Mutex::default(),
+            passes: Mutex::default(),
             attendance: Mutex::default(),
         })
     }

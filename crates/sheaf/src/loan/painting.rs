@@ -1,7 +1,4 @@
 //! A rank's part in a [scattered](sheaf_core::scatter) restart: taking bytes layer by layer.
-//!
-//! A pass starts only when every task of the one before is done. So bytes of an earlier pass than the
-//! newest come from a revoked task, have been taken already, and would cover those of a newer layer.
 
 use std::sync::Arc;
 
@@ -10,6 +7,7 @@ use sheaf_core::fills::{self, Fill};
 use sheaf_core::message::job::Stale;
 use sheaf_core::message::post::{ClearRank, PaintRank, Pass, Stroke};
 use sheaf_core::message::share::{CopyResult, NotMoved};
+use sheaf_core::scatter::TakenPasses;
 use sheaf_core::{AttemptId, ByteRange, MAX_FILE_SIZE};
 use sheaf_net::{Incoming, Step};
 
@@ -99,7 +97,7 @@ impl Lender {
         self.give(attempt, extents.iter(), values)
     }
 
-    /// Runs `write`, unless the rank has taken bytes of a later pass.
+    /// Runs `write`, unless the rank has taken bytes of a later pass over the same range.
     fn in_pass(
         &self,
         attempt: AttemptId,
@@ -107,13 +105,11 @@ impl Lender {
         write: impl FnOnce() -> Result<(), NotMoved>,
     ) -> Result<(), NotMoved> {
         // The lock is held while writing, or a paused thread could still write after a later pass.
-        let mut newest = self.newest_pass.lock();
-        // A request of another call must not make the rank forget this one's pass.
+        let mut passes = self.passes.lock();
+        // A request of another call must not make the rank forget this one's passes.
         self.table(attempt)?;
-        if newest.is_some_and(|(of, newest)| of == attempt && newest > pass) {
-            return Ok(());
-        }
-        *newest = Some((attempt, pass));
-        write()
+        passes.take_if(|(of, _)| *of != attempt);
+        let (_, taken) = passes.get_or_insert_with(|| (attempt, TakenPasses::default()));
+        if taken.admit(pass) { write() } else { Ok(()) }
     }
 }

@@ -3,6 +3,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sheaf_core::fills::Fill;
+use sheaf_core::message::post::Pass;
 use sheaf_core::message::post::{ClearRank, Clearing, PaintRank, Stroke};
 use sheaf_core::message::share::RankRanges;
 use sheaf_core::table::Overlaps;
@@ -33,8 +34,16 @@ fn wanted(attempt: AttemptId, range: Range<u64>, bytes: u32) -> TakePacket {
     TakePacket { attempt, ranges: RankRanges { rank: Rank(0), range, bytes } }
 }
 
+fn whole_pass(number: u32) -> Pass {
+    Pass { number, range: ByteRange::ALL }
+}
+
 fn clear_with(fills: Vec<Fill>) -> ClearRank {
-    ClearRank { attempt: ATTEMPT, clearing: Arc::new(Clearing { pass: Pass(1), fills }), from: 0 }
+    ClearRank {
+        attempt: ATTEMPT,
+        clearing: Arc::new(Clearing { pass: whole_pass(1), fills }),
+        from: 0,
+    }
 }
 
 impl Rig {
@@ -127,7 +136,7 @@ async fn late_bytes_of_an_earlier_pass_do_not_cover_those_of_a_later_one() {
     let _loan = rig.lend(Direction::Give);
     let paint = async |attempt, pass, start, bytes: &'static str| {
         let marks = [(ByteRange::at(start, bytes.len() as u64), 0)].into_iter().collect();
-        let strokes = vec![Stroke { pass: Pass(pass), slot: None, marks }];
+        let strokes = vec![Stroke { pass: whole_pass(pass), slot: None, marks }];
         let request = PaintRank { attempt, strokes };
         rig.link.exchange(&request, vec![Bytes::from(bytes)]).await.unwrap().0.map(drop)
     };

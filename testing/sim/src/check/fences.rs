@@ -18,6 +18,7 @@ use sheaf_core::message::aggregator::{PassOn, RunTask, Task};
 use sheaf_core::message::post::Relay;
 use sheaf_core::message::rank::{RunStrand, StrandWork};
 use sheaf_core::plan::NodeSet;
+use sheaf_core::scatter::LIVE_ROUNDS;
 use sheaf_core::{AttemptId, ByteRange, Epoch, ServerId, timeouts};
 use sheaf_net::Frame;
 use sheaf_server::format::Kind;
@@ -101,6 +102,13 @@ impl Fences {
             Task::Survey(..) => world.count("surveyed"),
             Task::Scatter(..) => world.count("updates scattered"),
             _ => {}
+        }
+        if let Task::Scatter(cell, _, pages) = &*task {
+            let last_page = pages.iter().last().map_or(0, |(number, _)| number as usize);
+            if last_page >= LIVE_ROUNDS * cell.nodes.iter().count() {
+                let is_update = cell.image.fingerprint_key().is_none();
+                world.count(if is_update { "updates in many rounds" } else { "many rounds" });
+            }
         }
         let (range, nodes) = match &*task {
             Task::Save(cell) => {

@@ -8,11 +8,13 @@
 //!   its aggregator is trusted. Otherwise it races a grant that is overdue, and the loser is fenced.
 //! - A long grant is overdue only once it has stopped moving bytes: see `progress`.
 //! - Tasks that each have the bytes of one node go by what that node has left: see `sources`.
+//! - Tasks may be added while others run: see `rounds`.
 //!
 //! Dead, paused, cut-off and slow aggregators therefore all cost time and nothing else.
 
 mod candidates;
 mod progress;
+mod rounds;
 mod sources;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -20,6 +22,7 @@ use std::time::Duration;
 
 use self::candidates::{Candidates, Giver, Standing, Taker};
 use self::progress::Progress;
+use self::rounds::Rounds;
 use self::sources::Sources;
 use super::census::CellStats;
 use super::unreachable::{UnreachableNodes, rest_after};
@@ -58,6 +61,8 @@ pub struct Grant {
 struct AggregatorState {
     queue: VecDeque<usize>,
     running: usize,
+    /// How many of those are errands.
+    errands: usize,
     /// Errors and lost races since its last success. It is *trusted* while there are none.
     recent_failures: u32,
     rests_until: Duration,
@@ -72,6 +77,9 @@ struct TaskState {
     cost: u64,
     done: bool,
     is_pinned: bool,
+    is_errand: bool,
+    /// Only a task that has been [added](Schedule::add) has one.
+    round: Option<usize>,
     running: u32,
     /// Grants that have failed, and are not yet fenced.
     fencing: u32,
@@ -83,6 +91,8 @@ struct TaskState {
 pub struct Schedule {
     aggregators: Vec<AggregatorState>,
     tasks: Vec<TaskState>,
+    /// How many of those are done.
+    done: usize,
     running: BTreeMap<Epoch, Grant>,
     /// Tasks to be granted again, before any other.
     to_grant_again: VecDeque<usize>,
@@ -106,11 +116,22 @@ pub struct Schedule {
     /// Whoever changes an aggregator's state must then [`Self::relist`] it.
     candidates: Candidates,
     sources: Sources,
+    rounds: Rounds,
     /// When an aggregator's rest ends, or its rest from some node.
     rests: BTreeSet<(Duration, usize)>,
     /// The time up to which rests have been ended.
     rested_until: Duration,
     needs: Box<dyn Fn(usize, NodeId) -> bool + Send + Sync>,
+}
+
+fn cost_of(cluster: &Cluster, stats: &CellStats) -> u64 {
+    stats.cost().max(cluster.group_bytes() / 2)
+}
+
+/// Enough tasks of this `cost` at once to fill an aggregator's windows, and to hide the start of each.
+fn room_for(cluster: &Cluster, cost: u64) -> usize {
+    let least = cluster.traits.least_running.min(MAX_RUNNING);
+    (8 * cluster.group_bytes()).div_ceil(cost.max(1)).clamp(least, MAX_RUNNING) as usize
 }
 
 impl Schedule {
@@ -121,13 +142,9 @@ impl Schedule {
         queues: Vec<Vec<usize>>,
         last_epoch: Epoch,
     ) -> Self {
-        let group = cluster.group_bytes();
-        let cost: Vec<_> = cell_stats.iter().map(|stats| stats.cost().max(group / 2)).collect();
+        let cost: Vec<_> = cell_stats.iter().map(|stats| cost_of(cluster, stats)).collect();
         let usual = cost.iter().sum::<u64>() / cost.len().max(1) as u64;
-        // Enough tasks at once to fill an aggregator's windows, and to hide the start of each.
-        let least = cluster.traits.least_running.min(MAX_RUNNING);
-        let max_running = (8 * group).div_ceil(usual.max(1)).clamp(least, MAX_RUNNING) as usize;
-        Self::new(&cost, queues, max_running, last_epoch)
+        Self::new(&cost, queues, room_for(cluster, usual), last_epoch)
     }
 
     /// `cost` has the size of each task, and `queues` the numbers of each aggregator's tasks.
@@ -145,6 +162,7 @@ impl Schedule {
                 .map(|cost| TaskState { cost: (*cost).max(1), ..TaskState::default() })
                 .collect(),
             aggregators: queues.into_iter().map(aggregator).collect(),
+            done: 0,
             running: BTreeMap::new(),
             to_grant_again: VecDeque::new(),
             max_running,
@@ -158,6 +176,7 @@ impl Schedule {
             by_task: BTreeMap::new(),
             candidates: Candidates::default(),
             sources: Sources::default(),
+            rounds: Rounds::default(),
             rests: BTreeSet::new(),
             rested_until: Duration::ZERO,
             needs: Box::new(|_, _| true),
@@ -195,7 +214,7 @@ impl Schedule {
 
     /// Whether every task is done.
     pub fn is_done(&self) -> bool {
-        self.seconds_per_cost.len() == self.tasks.len()
+        self.done == self.tasks.len()
     }
 
     /// The highest epoch given so far.
@@ -213,6 +232,7 @@ impl Schedule {
             unreachable.trial = Some(grant.epoch);
         }
         self.aggregators[aggregator].running += 1;
+        self.aggregators[aggregator].errands += usize::from(self.tasks[task].is_errand);
         self.tasks[task].running += 1;
         self.running.insert(grant.epoch, grant);
         self.sources.granted(grant, self.tasks[task].cost);
@@ -224,6 +244,9 @@ impl Schedule {
 
     fn choose(&mut self, now: Duration) -> Option<(usize, usize)> {
         self.end_rests(now);
+        if let Some(errand) = self.choose_errand(now) {
+            return Some(errand);
+        }
         let first_for = |taker: &Taker, queue: &VecDeque<usize>| {
             let may_take = |task: &usize| self.may_take(taker.aggregator, *task, now);
             Some((taker.aggregator, queue.iter().take(LOOKAHEAD).position(may_take)?))
@@ -237,7 +260,7 @@ impl Schedule {
         }
         let own_or_help = |&Taker { aggregator: taker, .. }: &Taker| {
             let own = self.next_own_task(taker, now)?;
-            Some((taker, self.task_to_help_with(taker, Some(own), now).unwrap_or((own, taker))))
+            Some((taker, self.more_urgent(taker, Some(own), now).unwrap_or((own, taker))))
         };
         let chosen = with_own_tasks.iter().find_map(own_or_help);
         let Some((taker, (task, giver))) = chosen.or_else(|| self.choose_to_steal(now)) else {
@@ -250,8 +273,19 @@ impl Schedule {
         } else {
             queue.iter().position(|it| *it == task)?
         });
+        self.dequeued(task, giver);
         self.relist(giver);
         Some((taker, task))
+    }
+
+    /// A task that `taker` should do before its `own` next one, if it has any, and the aggregator that has it.
+    fn more_urgent(
+        &self,
+        taker: usize,
+        own: Option<usize>,
+        now: Duration,
+    ) -> Option<(usize, usize)> {
+        self.task_left_behind(taker, own, now).or_else(|| self.task_to_help_with(taker, own, now))
     }
 
     fn next_own_task(&self, aggregator: usize, now: Duration) -> Option<usize> {
@@ -259,7 +293,8 @@ impl Schedule {
         let mut allowed = queued.filter(|task| self.may_take(aggregator, *task, now));
         match self.sources.is_empty() {
             true => allowed.next(),
-            false => allowed.min_by_key(|task| self.sources.rank(*task, aggregator)),
+            false => allowed
+                .min_by_key(|task| self.sources.rank(*task, self.tasks[*task].round, aggregator)),
         }
     }
 
@@ -274,7 +309,7 @@ impl Schedule {
                     .then_some((tail, giver))
             };
             let any_tail = || givers.iter().rev().take(LOOKAHEAD).find_map(tail);
-            Some((taker, self.task_to_help_with(taker, None, now).or_else(any_tail)?))
+            Some((taker, self.more_urgent(taker, None, now).or_else(any_tail)?))
         })
     }
 
@@ -305,12 +340,16 @@ impl Schedule {
     }
 
     /// Brings the place of `aggregator` among the candidates up to date. One that has failed gets one task
-    /// at a time, until it has finished one. A trial of an unreachable node is extra.
+    /// at a time, until it has finished one. A trial of an unreachable node is extra, and so is one errand.
     fn relist(&mut self, aggregator: usize) {
         let state = &mut self.aggregators[aggregator];
         let AggregatorState { recent_failures, running, .. } = *state;
         let room = match recent_failures {
-            0 => self.max_running + usize::from(state.unreachable.trial.is_some()),
+            0 => {
+                self.max_running
+                    + state.errands.min(1)
+                    + usize::from(state.unreachable.trial.is_some())
+            }
             _ => 1,
         };
         let can_take = state.rests_until <= self.rested_until && running < room && !state.is_quiet;
@@ -329,7 +368,7 @@ impl Schedule {
 
     /// When a grant should get a rival. Each further rival takes four times as long to come.
     fn due(&self, grant: &Grant) -> Duration {
-        let TaskState { cost, running, is_pinned, .. } = self.tasks[grant.task];
+        let TaskState { cost, running, is_pinned, is_errand, round, .. } = self.tasks[grant.task];
         if running == 1 && self.aggregators[grant.aggregator].is_quiet {
             return grant.since;
         }
@@ -343,7 +382,12 @@ impl Schedule {
         } else {
             wait.max(timeouts::FIRST_TASK_OVERDUE)
         };
-        let wait = if is_pinned { wait * PINNED_OVERDUE } else { wait };
+        // A rival is of as little use to a node that reads for itself as to one that saves its own bytes.
+        let is_own =
+            is_pinned || round.is_some() && self.sources.is_at_home(grant.task, grant.aggregator);
+        let wait = if is_own { wait * PINNED_OVERDUE } else { wait };
+        // An errand that is late waits for a page or a first link, as its rival would.
+        let wait = if is_errand { wait + timeouts::FIRST_TASK_OVERDUE } else { wait };
         let progress =
             self.progress.get(&grant.epoch).filter(|_| self.goes_by_progress(grant.task));
         let awaited_until = progress.map(|progress| progress.awaited_until).unwrap_or_default();
@@ -416,6 +460,7 @@ impl Schedule {
         self.progress.remove(&epoch);
         self.sources.ended(grant);
         self.aggregators[grant.aggregator].running -= 1;
+        self.aggregators[grant.aggregator].errands -= usize::from(self.tasks[grant.task].is_errand);
         self.aggregators[grant.aggregator].unreachable.trial.take_if(|trial| *trial == epoch);
         self.tasks[grant.task].running -= 1;
         self.relist(grant.aggregator);
@@ -437,11 +482,14 @@ impl Schedule {
     pub fn finished(&mut self, epoch: Epoch, now: Duration) -> Option<Vec<Grant>> {
         let grant = self.end(epoch)?;
         self.tasks[grant.task].done = true;
+        self.done += 1;
         self.aggregators[grant.aggregator].recent_failures = 0;
         self.aggregators[grant.aggregator]
             .unreachable
             .remove(|node| (self.needs)(grant.task, node));
-        self.note_pace(grant, now.saturating_sub(grant.since));
+        if !self.tasks[grant.task].is_errand {
+            self.note_pace(grant, now.saturating_sub(grant.since));
+        }
         self.relist(grant.aggregator);
         let rivals = self.revoke_all(self.grants_of(grant.task));
         for overtaken in rivals.iter().filter(|rival| rival.epoch < epoch) {

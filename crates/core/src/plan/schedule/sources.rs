@@ -5,6 +5,8 @@
 //! of its own queue, since each new one costs a connection. It helps another only if that has fallen behind.
 //!
 //! A source's tasks are granted in their order, so the small ones of a [gathered](crate::plan::gather) save come last.
+//!
+//! In a restart the bytes go the other way, and a task's source is the node that wants nearly all of them.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -62,10 +64,37 @@ impl Sources {
     ///
     /// A source that is slow must not get all of its places. Its own node may, since any other task would
     /// take that node's time too.
-    pub fn rank(&self, task: usize, aggregator: usize) -> Option<(usize, Reverse<u64>)> {
-        let source = self.of(task)?;
-        let is_at_home = self.homes.get(aggregator) == Some(&self.of_task.get(&task).copied());
-        Some((if is_at_home { 0 } else { source.running.len() }, Reverse(source.left)))
+    pub fn rank(&self, task: usize, round: Option<usize>, aggregator: usize) -> impl Ord + use<> {
+        let source = self.of(task);
+        let elsewhere = source.filter(|_| !self.is_at_home(task, aggregator));
+        (elsewhere.map_or(0, |it| it.running.len()), round, source.map(|it| Reverse(it.left)))
+    }
+
+    /// Whether `aggregator` is on the source of `task`.
+    pub fn is_at_home(&self, task: usize, aggregator: usize) -> bool {
+        self.of_task.get(&task).is_some_and(|node| self.homes.get(aggregator) == Some(&Some(*node)))
+    }
+
+    /// Gives `node` a `queued` task of this `cost`, which comes after each of its others that `is_earlier`.
+    pub fn add(
+        &mut self,
+        node: NodeId,
+        queued: (usize, usize),
+        cost: u64,
+        is_earlier: impl Fn(usize) -> bool,
+    ) {
+        self.of_task.insert(queued.0, node);
+        let has_aggregator = || self.homes.contains(&Some(node));
+        let new = || Source { has_aggregator: has_aggregator(), ..Source::default() };
+        let source = self.all.entry(node).or_insert_with(new);
+        source.queued.insert(source.queued.partition_point(|(it, _)| is_earlier(*it)), queued);
+        self.by_left.remove(&(source.left, node));
+        source.left = source.left.saturating_add(cost);
+        self.by_left.insert((source.left, node));
+    }
+
+    pub fn is_busy(&self, task: usize) -> bool {
+        self.of(task).is_some_and(|source| source.running.len() >= BUSY)
     }
 
     pub fn is_crowded(&self, task: usize) -> bool {
@@ -114,19 +143,13 @@ impl Schedule {
         source_of: impl Fn(usize) -> Option<NodeId>,
         homes: Vec<Option<NodeId>>,
     ) -> Self {
-        let hosts = BTreeSet::from_iter(homes.iter().flatten().copied());
         self.sources.homes = homes;
         let queues = self.aggregators.iter().enumerate();
         let queued = queues.flat_map(|(at, state)| state.queue.iter().map(move |task| (*task, at)));
         for (task, aggregator) in BTreeMap::from_iter(queued) {
             let Some(node) = source_of(task) else { continue };
-            self.sources.of_task.insert(task, node);
-            let source = self.sources.all.entry(node).or_default();
-            source.queued.push_back((task, aggregator));
-            source.left = source.left.saturating_add(self.tasks[task].cost);
-            source.has_aggregator = hosts.contains(&node);
+            self.sources.add(node, (task, aggregator), self.tasks[task].cost, |_| true);
         }
-        self.sources.by_left = self.sources.all.iter().map(|(node, it)| (it.left, *node)).collect();
         self
     }
 

@@ -257,3 +257,34 @@ fn a_task_is_not_raced_if_its_source_was_as_slow_for_another_aggregator() {
     };
     assert_eq!([raced_at(0), raced_at(1)], [Some(4), Some(2)]);
 }
+
+/// A schedule with no tasks yet, for two aggregators that each run two at once.
+fn for_rounds() -> (Cluster, Schedule, CellStats) {
+    let cluster = crate::testing::cluster(10, 2);
+    let schedule = Schedule::of(&cluster, &[], vec![Vec::new(); 2], Epoch(0));
+    (cluster, schedule, CellStats { bytes: 1 << 30, ..CellStats::default() })
+}
+
+#[test]
+fn an_errand_begins_beside_a_full_load_and_takes_no_place_of_a_task() {
+    let (cluster, mut schedule, stats) = for_rounds();
+    (0..6).for_each(|task| schedule.add(&cluster, 0, task % 2, &stats));
+    assert_eq!(grants(&mut schedule, at(0)).len(), 4);
+    (0..3).for_each(|_| schedule.add_errand(&cluster));
+    assert_eq!(grants(&mut schedule, at(0)), [(0, 6, 5), (1, 7, 6)]);
+    schedule.finished(Epoch(5), at(10));
+    schedule.finished(Epoch(2), at(10));
+    assert_eq!(grants(&mut schedule, at(10)), [(0, 8, 7), (1, 5, 8)]);
+}
+
+#[test]
+fn a_task_that_is_two_rounds_behind_goes_before_an_aggregators_own() {
+    let (cluster, mut schedule, stats) = for_rounds();
+    for (round, aggregator) in [(0, 0), (0, 0), (0, 0), (1, 1), (1, 1), (2, 1), (2, 0)] {
+        schedule.add(&cluster, round, aggregator, &stats);
+    }
+    assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1), (1, 3, 2), (0, 1, 3), (1, 4, 4)]);
+    schedule.finished(Epoch(2), at(10));
+    schedule.finished(Epoch(4), at(10));
+    assert_eq!(grants(&mut schedule, at(10)), [(1, 2, 5), (1, 5, 6)]);
+}
