@@ -9,7 +9,7 @@ use sheaf_core::listing::NodeLists;
 use sheaf_core::memory::NoMemory;
 use sheaf_core::message::aggregator::TaskResult;
 use sheaf_core::message::job::{List, Listed, Node, Stale};
-use sheaf_core::message::post::Pass;
+use sheaf_core::message::post::{Clearing, Pass};
 use sheaf_core::message::rank::{RunStrand, StrandBytes};
 use sheaf_core::message::share::{NotMoved, Share};
 use sheaf_core::scatter::Marks;
@@ -63,8 +63,8 @@ pub trait LocalNode: Send + Sync {
     /// Has the ranks take their bytes of the `coats`.
     async fn paint(&self, attempt: AttemptId, coats: Vec<Coat>) -> Result<(), NotMoved>;
 
-    /// Has the ranks fill all their pieces with zeros, and gives how many bytes that is.
-    async fn clear(&self, attempt: AttemptId, pass: Pass) -> Result<u64, NotMoved>;
+    /// Has the ranks clear their pieces, and gives how many bytes that is.
+    async fn clear(&self, attempt: AttemptId, clearing: Arc<Clearing>) -> Result<u64, NotMoved>;
 
     /// The node's ranks, in the call of `attempt`.
     fn crew(&self, attempt: AttemptId) -> Result<Crew, Stale>;

@@ -37,6 +37,11 @@ impl Fill {
         !self.range.is_empty() && (1..=MAX_PATTERN).contains(&self.pattern.len())
     }
 
+    /// The fill of a `range` that has no other.
+    pub fn of_zeros(range: ByteRange) -> Self {
+        Self { range, pattern: vec![0] }
+    }
+
     /// The part of it that is `within`, if any is.
     pub fn cut_to(&self, within: ByteRange) -> Option<Self> {
         Some(Self { range: self.range.intersect(within)?, pattern: self.pattern.clone() })
@@ -135,6 +140,15 @@ pub fn without(fills: &[Fill], holes: &[ByteRange]) -> Vec<Fill> {
         left.extend(fill.range.without(holes).filter_map(|part| fill.cut_to(part)));
     }
     left
+}
+
+/// The sorted `fills` within `range`, and zeros between them, so that every byte has one.
+pub fn covering(fills: &[Fill], range: ByteRange) -> Vec<Fill> {
+    let mut all = Vec::from_iter(meeting(fills, range).iter().filter_map(|it| it.cut_to(range)));
+    let filled = Vec::from_iter(all.iter().map(|fill| fill.range));
+    all.extend(range.without(&filled).map(Fill::of_zeros));
+    all.sort_unstable_by_key(|fill| fill.range);
+    all
 }
 
 #[cfg(test)]

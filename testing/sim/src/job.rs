@@ -7,7 +7,9 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use sheaf::{CallArguments, Domains, Member, RankMemory, Settings};
 use sheaf_coordinator::Context;
-use sheaf_core::arrays::{Array, Contents, Element, Metadata, Order};
+use sheaf_core::arrays::{
+    Arrangement, Array, Block, Contents, Declaration, Element, Inventory, Map, Metadata, Order,
+};
 use sheaf_core::encoded::Compression;
 use sheaf_core::layout::Layout;
 use sheaf_core::summary::Intent;
@@ -18,7 +20,7 @@ use sheaf_net::{Host, Watched};
 use crate::Promise;
 use crate::check::{Call, Loan, check_durability, check_promptness, note_repairs};
 use crate::fault_log::{Assured, Effect, Ended, Span, Writer};
-use crate::pattern::{Defect, File, Plan, Verb, add_overlaps, draw_layout, map_of};
+use crate::pattern::{Defect, File, Plan, Verb, add_header, add_overlaps, draw_layout, map_of};
 use crate::times::{OUTCOME_AFTER_DEATH, SILENCE};
 use crate::world::{Process, Site, Trigger, World};
 
@@ -286,7 +288,13 @@ impl Job {
         let (plan, loan) = (&call.plan, Loan::new(world, &call.plan, rank));
         let pieces = plan.file.pieces(&plan.layout[rank]);
         let on_draft = intent_on_draft(plan).or_else(|| intent_with_array(plan));
-        let request = self.request(plan, rank, on_draft.as_ref());
+        let filled = array_with_fill(plan, rank);
+        let request = match (&filled, plan.verb) {
+            (Some((declaration, arrays)), Verb::Save { number, .. }) => {
+                CallArguments::SaveArrays { file: &plan.file.name, number, declaration, arrays }
+            }
+            _ => self.request(plan, rank, on_draft.as_ref()),
+        };
         let outcome = if plan.is_by_map() && matches!(self.script, Script::Drawn(..)) {
             let rows = [map_of(&pieces)];
             let table = Layout::Boxes(&rows).table(MAX_FILE_SIZE, Overlaps::Allow);
@@ -418,8 +426,16 @@ impl Job {
             Verb::Load(rng.one_in(2).then_some(Checkpoint(number)))
         };
         let mut plan = Plan { file, verb, size, layout, defect: None, salt: rng.any() };
-        if self.world.has_many_nodes() && is_save && last > 0 {
-            self.keep_gathered(&mut plan);
+        if self.world.has_many_nodes() {
+            plan.file.has_fill = rng.one_in(2) && plan.file.key().draft_owner().is_none();
+            match &mut plan.verb {
+                Verb::Save { inherit, .. } if last == 0 => *inherit &= !plan.file.has_fill,
+                Verb::Save { .. } => self.keep_gathered(&mut plan),
+                Verb::Load(_) if rng.one_in(3) => {
+                    add_header(rng, &mut plan.layout, size, self.world.cluster.stripe)
+                }
+                Verb::Load(_) => {}
+            }
         }
         match rng.below(16) {
             0 if is_save => plan.spoil(rng),
@@ -486,4 +502,19 @@ fn intent_with_array(plan: &Plan) -> Option<Intent> {
         arrays: Contents::new([array]).ok()?.with_metadata(metadata).ok()?,
         copied: None,
     })
+}
+
+/// What `rank` lists, if `plan` is a save with a fill value. An array that is saved by a map inherits nothing.
+fn array_with_fill(plan: &Plan, rank: usize) -> Option<(Declaration, Contents)> {
+    let cell = plan.fill()?;
+    let element = [Element::Uint8, Element::Uint16, Element::Uint32][cell.len() / 2];
+    let block = Block::whole("land", element, Order::C, &[plan.size / cell.len() as u64]);
+    let block = block.by_map(&Map::new(&[], 0).ok()?, 0..1);
+    let value = cell.iter().rev().fold(0, |value, byte| value << 8 | i64::from(*byte));
+    let mut metadata = Metadata::default();
+    metadata.array_mut("land").attribute("_FillValue", value);
+    let arrays = Contents::new([block.array().clone()]).ok()?.with_metadata(metadata).ok()?;
+    let own = Inventory::new(Rank(rank as u32), arrays.clone(), &[block], |_| 0);
+    let arrangement = Arrangement::if_all_list(&own);
+    Some((Declaration::in_full(own.laid_out_by(&arrangement)), arrays))
 }

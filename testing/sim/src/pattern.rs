@@ -21,17 +21,19 @@ pub struct File {
     gap: u64,
     /// Whether its saves name an array, unless they inherit.
     pub has_arrays: bool,
+    /// Whether a save that inherits nothing makes it one array with a fill value.
+    pub has_fill: bool,
 }
 
 impl File {
     pub fn draw(rng: &SharedRng, name: &str, stripe: u64) -> Self {
         let limit = stripe * rng.pick(&[2, 6, 12, 24]);
         let gap = if rng.one_in(4) { rng.skewed(1 << 59) } else { 0 };
-        Self { name: name.into(), limit, gap_at: rng.within(0..=limit), gap, has_arrays: false }
+        Self { gap_at: rng.within(0..=limit), gap, ..Self::dense(name, limit) }
     }
 
     pub fn dense(name: &str, limit: u64) -> Self {
-        Self { name: name.into(), limit, gap_at: limit, gap: 0, has_arrays: false }
+        Self { name: name.into(), limit, gap_at: limit, gap: 0, has_arrays: false, has_fill: false }
     }
 
     /// The draft of this file that `owner` keeps.
@@ -111,6 +113,16 @@ impl Plan {
         (is_fresh && self.file.has_arrays).then(|| ARRAY_NAMES[self.salt as usize % 2])
     }
 
+    /// The cell that it puts wherever no rank has bytes, if it is a save with a fill value. No byte of it is zero.
+    pub fn fill(&self) -> Option<Vec<u8>> {
+        let is_fresh = matches!(self.verb, Verb::Save { inherit: false, .. });
+        let is_array = self.size > 0 && self.file.size(self.size) == self.size;
+        let length = 1 << self.size.trailing_zeros().min(2);
+        let cell = self.content(ByteRange::at(self.size, length));
+        let has_fill = self.file.has_fill && is_fresh && is_array && self.defect.is_none();
+        has_fill.then(|| cell.collect())
+    }
+
     /// Whether its ranks say what they hold by a [map](map_of).
     pub fn is_by_map(&self) -> bool {
         (self.salt >> 32).is_multiple_of(2)
@@ -184,6 +196,13 @@ pub fn map_of(pieces: &[Piece]) -> Rows {
     let ids = Vec::from_iter(offsets.map(u64::cast_signed));
     let map = Map::new(&ids, ids.len()).expect("a simulation's maps are small");
     Block::whole("bytes", Element::Int8, Order::C, &[MAX_FILE_SIZE]).by_map(&map, 0..1).rows(0, 0)
+}
+
+/// Has every rank read every other byte of a short range, which is then too crowded to be scattered.
+pub fn add_header(rng: &SharedRng, layout: &mut Layout, size: u64, stripe: u64) {
+    let start = rng.within(0..=size);
+    let bytes = (start..size.min(start + stripe / 4)).step_by(2).map(|at| ByteRange::at(at, 1));
+    layout.iter_mut().for_each(|ranges| ranges.extend(bytes.clone()));
 }
 
 /// Adds ranges that overlap the others, as a read's may.

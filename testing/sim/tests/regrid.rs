@@ -12,6 +12,7 @@ const SEEDS: u64 = 1000;
 fn every_promise_holds_when_separate_aggregators_scatter() {
     let listed = "\
         surveyed, scattered, updates scattered, cleared before scattering, letters relayed, revoked, \
+        cleared with fills, read by both routes, \
         fault Cut, fault Kill, fault Pause, status Ok, status PeerLost, \
         injected at Step(RankCopying), injected at Step(WindowFilled)";
     common::holds(Scenario::SeparateRegrid, SEEDS, listed);

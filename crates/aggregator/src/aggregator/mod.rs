@@ -175,7 +175,7 @@ impl Aggregator {
                     self.resources.storage().read_back(request, segments, &progress).await?;
                     Ok(Done::default())
                 }
-                Task::Clear(_, pass) => scattering().clear(&holders, *pass).await,
+                Task::Clear(_, clearing) => scattering().clear(&holders, clearing).await,
                 Task::Rebuild(segment, lost, cell) => {
                     let ranks = cell.as_ref().map(|cell| FromRanks::new(walker(cell)));
                     let reader = resources.server_reader(request, self.others_have_tasks(nodes));

@@ -191,7 +191,7 @@ impl Post {
                 Reply::Taken(0)
             }
             Content::Paint(paint) => Reply::Taken(paint.marks.bytes()),
-            Content::Clear(pass) => Reply::Taken(leader.clear(attempt, pass).await?),
+            Content::Clear(clearing) => Reply::Taken(leader.clear(attempt, clearing).await?),
         })
     }
 }

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use sheaf_core::band::Band;
 use sheaf_core::image::{Entry, Segment};
 use sheaf_core::message::aggregator::{AggregatorError, Cell, Done};
-use sheaf_core::message::post::{Content, Letter, Offer, Pass, Reply, Wanted};
+use sheaf_core::message::post::{Clearing, Content, Letter, Offer, Pass, Reply, Wanted};
 use sheaf_core::scatter::{Dab, Groups, KEEPERS, Offered, Offers, Pages, Survey};
 use sheaf_core::{AttemptId, NodeId, Status};
 use sheaf_net::{Budget, JoinHandle, Permit, Step};
@@ -53,9 +53,14 @@ struct Routed {
 }
 
 impl Scattering {
-    /// Has the ranks of all `nodes` fill their pieces with zeros.
-    pub async fn clear(&self, nodes: &[NodeId], pass: Pass) -> Result<Done, AggregatorError> {
-        let mail = |to: &NodeId| Letter { to: *to, content: Content::Clear(pass) }.into();
+    /// Has the ranks of all `nodes` clear their pieces.
+    pub async fn clear(
+        &self,
+        nodes: &[NodeId],
+        clearing: &Arc<Clearing>,
+    ) -> Result<Done, AggregatorError> {
+        let mail =
+            |to: &NodeId| Letter { to: *to, content: Content::Clear(clearing.clone()) }.into();
         self.deliver(nodes.iter().map(mail).collect()).await?;
         Ok(self.finish())
     }

@@ -1,10 +1,11 @@
 //! Planning a read: node by node, scattered, or by ranges of the file.
 
+use sheaf_core::ByteRange;
 use sheaf_core::image::Manifest;
 use sheaf_core::message::aggregator::{Cell, Task};
 use sheaf_core::message::job::TakeCensus;
 use sheaf_core::message::post::Pass;
-use sheaf_core::plan::{Domains, Sketch, gather};
+use sheaf_core::plan::{CellStats, Domains, Sketch, gather};
 use sheaf_core::scatter;
 
 use super::Planner;
@@ -44,7 +45,7 @@ impl Planner<'_> {
         if let Some(tasks) = self.load_node_by_node(size, &image).await {
             return in_one_pass(tasks);
         }
-        let (mut cells, _) = self.cut_and_count(sketch, &image, size).await;
+        let (cells, _) = self.cut_and_count(sketch, &image, size).await;
         if matches!(self.domains, Domains::Local | Domains::Gather)
             && self.tree.has_memory_to_scatter()
             && scatter::suits(self.cluster, &image, &cells)
@@ -52,13 +53,22 @@ impl Planner<'_> {
         {
             return passes;
         }
+        in_one_pass(self.load_by_ranges(&image, cells))
+    }
+
+    /// The tasks that read `cells` by ranges. None spans a cell that has no bytes.
+    pub(super) fn load_by_ranges(
+        &self,
+        image: &Manifest,
+        mut cells: Vec<(ByteRange, CellStats)>,
+    ) -> Vec<PlannedTask> {
         if image.is_interleaved() {
             cells = gather::coarsen(self.cluster, &cells);
         }
         let load =
             |(range, stats)| PlannedTask::for_range(Task::Load, range, stats, image.cut_to(range));
         cells.retain(|(_, stats)| stats.bytes > 0);
-        in_one_pass(self.divided(cells.into_iter().map(load)))
+        self.divided(cells.into_iter().map(load))
     }
 
     /// Plans a read in which each node asks for what one node saved, if this is such a read.

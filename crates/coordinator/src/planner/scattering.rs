@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use sheaf_core::band::Band;
+use sheaf_core::fills::Fill;
 use sheaf_core::image::Manifest;
 use sheaf_core::message::aggregator::{Cell, Done, Task};
 use sheaf_core::message::job::TakeCensus;
-use sheaf_core::message::post::Pass;
+use sheaf_core::message::post::{Clearing, MAX_CLEARING_FILLS, Pass};
 use sheaf_core::plan::{CellStats, NodeSet};
-use sheaf_core::scatter::{self, Painting, Placed, Portion, ScatterPlan};
+use sheaf_core::scatter::{self, Limits, Painting, Placed, Portion, ScatterPlan};
 use sheaf_core::{ByteRange, NodeId};
 
 use super::{LoadPass, Moves, Planner};
@@ -27,6 +28,8 @@ pub struct Surveyed {
     painting: Painting,
     pass: Pass,
     nodes: NodeSet,
+    /// Tasks that read other cells by ranges meanwhile.
+    beside: Vec<PlannedTask>,
 }
 
 impl Surveyed {
@@ -55,7 +58,21 @@ impl Surveyed {
             let first_in_line = Some(readers[reader].0);
             PlannedTask { first_in_line, ..planned(Task::Scatter(cell, self.pass, pages), bytes) }
         };
-        self.painting.place(portions_of(found), &homes).into_iter().map(scatter).collect()
+        let placed = self.painting.place(portions_of(found), &homes);
+        self.beside.iter().cloned().chain(placed.into_iter().map(scatter)).collect()
+    }
+}
+
+impl LoadPass {
+    /// Adds `tasks` that read so many `bytes` by ranges, in cells that no pass touches.
+    fn add_loads(&mut self, tasks: Vec<PlannedTask>, bytes: u64) {
+        match &mut self.surveyed {
+            Some(surveyed) => surveyed.beside = tasks,
+            None => self.tasks.extend(tasks),
+        }
+        if let Moves::Exactly(all) = &mut self.moves {
+            *all += bytes;
+        }
     }
 }
 
@@ -74,7 +91,8 @@ fn planned(task: Task, bytes: u64) -> PlannedTask {
 }
 
 impl Planner<'_> {
-    /// The passes that scatter the `cells` of `image`, numbered from `first` on, if the pieces fit in pages.
+    /// The passes that scatter the `cells` of `image`, numbered from `first` on, if any can be scattered.
+    /// The others are read by ranges, during the first pass.
     pub(super) async fn scatter(
         &self,
         image: &Manifest,
@@ -87,19 +105,32 @@ impl Planner<'_> {
                 cells.iter().filter_map(|(_, it)| it.nodes.iter().last()).max()?.0 as usize + 1
             }
         };
-        let mut cells: Vec<_> = cells.iter().map(|(range, stats)| (*range, sums(stats))).collect();
+        let limits = Limits::of(self.cluster, image);
+        let mut cells = cells.to_vec();
         for _ in 0..RECOUNTS {
             for parts in scatter::parts_of_crowded(self.cluster, &mut cells).chunks(PARTS_AT_ONCE) {
                 let request = TakeCensus { cells: parts.to_vec(), key: self.key };
-                let counted = self.tree.census(request).await.cells;
-                let with_stats =
-                    |(number, part): (u32, &ByteRange)| Some((*part, sums(counted.get(&number)?)));
+                let mut counted = self.tree.census(request).await.cells;
+                let with_stats = |(number, part): (u32, &ByteRange)| {
+                    let stats = counted.remove(&number)?;
+                    // A task that reads by ranges needs all the nodes.
+                    let is_scattered = limits.allow(*part, &stats);
+                    Some((*part, if is_scattered { sums(&stats) } else { stats }))
+                };
                 cells.extend((0..).zip(parts).filter_map(with_stats));
             }
             cells.sort_by_key(|(range, _)| *range);
         }
         let plan = scatter::plan(self.cluster, nodes, image, &cells)?;
-        Some(Self::passes_of(plan, nodes, first))
+        let is_left = |range: &ByteRange| plan.by_ranges.binary_search(range).is_ok();
+        for (_, stats) in cells.iter_mut().filter(|(range, _)| !is_left(range)) {
+            *stats = CellStats::default();
+        }
+        let bytes = cells.iter().map(|(_, stats)| stats.bytes).sum();
+        let tasks = self.load_by_ranges(image, cells);
+        let mut passes = Self::passes_of(plan, nodes, first);
+        passes.first_mut()?.add_loads(tasks, bytes);
+        Some(passes)
     }
 
     fn passes_of(plan: ScatterPlan, node_count: usize, first: Pass) -> Vec<LoadPass> {
@@ -109,14 +140,19 @@ impl Planner<'_> {
             nodes.merge(&NodeSet::of(NodeId(node)));
         }
         let mut passes = Vec::new();
-        if plan.needs_clearing {
-            let tasks = vec![planned(Task::Clear(cell_of(Manifest::default(), &nodes), first), 0)];
-            passes.push(LoadPass { tasks, surveyed: None, moves: Moves::All });
+        if !plan.clearing.is_empty() {
+            let clear = |fills: &[Fill]| {
+                let clearing = Arc::new(Clearing { pass: first, fills: fills.to_vec() });
+                planned(Task::Clear(cell_of(Manifest::default(), &nodes), clearing), 0)
+            };
+            let tasks = plan.clearing.chunks(MAX_CLEARING_FILLS).map(clear).collect();
+            passes.push(LoadPass { tasks, surveyed: None, moves: Moves::Exactly(plan.bytes) });
         }
         for painting in plan.paintings {
             let moves = painting.bytes.map_or(Moves::Some, Moves::Exactly);
             let pass = Pass(first.0 + passes.len() as u32);
-            let surveyed = Some(Surveyed { painting, pass, nodes: nodes.clone() });
+            let surveyed =
+                Some(Surveyed { painting, pass, nodes: nodes.clone(), beside: Vec::new() });
             passes.push(LoadPass { tasks: Vec::new(), surveyed, moves });
         }
         passes

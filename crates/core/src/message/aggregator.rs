@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::job::Node;
-use super::post::Pass;
+use super::post::{Clearing, Pass};
 use crate::codec::{at_most, checked};
 use crate::encoded::Compression;
 use crate::folder::Format;
@@ -138,8 +138,8 @@ pub enum Task {
     Scatter(Cell, Pass, Pages),
     /// Find out who wants most of what such a task would send, in portions of at least so many bytes.
     Survey(Cell, u64, Pages),
-    /// Have the ranks of a cell's nodes fill all their pieces with zeros.
-    Clear(Cell, Pass),
+    /// Have the ranks of a cell's nodes clear their pieces.
+    Clear(Cell, Arc<Clearing>),
     /// In a folder, link segments that a save inherits into its directory, read them and sync them. The result
     /// has those that must be copied.
     Inherit(Vec<Arc<Segment>>),

@@ -3,6 +3,8 @@
 //! A *letter* is one small request from one node to another. Letters that go the same way share a
 //! message. Any letter may arrive late, or more than once.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::aggregator::AggregatorError;
@@ -10,6 +12,7 @@ use super::job::Listing;
 use super::share::{CopyResult, NotMoved, SlotName};
 use crate::codec::{at_most, checked};
 use crate::extents::Extents;
+use crate::fills::{self, Fill};
 use crate::scatter::{Marks, Page};
 use crate::{AttemptId, ByteRange, NodeId, Rank, requests};
 
@@ -19,6 +22,8 @@ pub const MAX_LETTERS: usize = 1 << 10;
 pub const MAX_REPLY_PIECES: u32 = 1 << 14;
 /// The most [pieces](Content::pieces) in one message, unless it has only one letter.
 pub const MAX_MESSAGE_PIECES: usize = 1 << 14;
+/// The most fills in one [`Clearing`].
+pub const MAX_CLEARING_FILLS: usize = 1 << 10;
 
 /// Orders the passes of one call. A rank takes no bytes of a pass once it has taken any of a later one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,8 +47,8 @@ pub enum Content {
     Offer(Offer),
     /// That some ranks take bytes, which come as bulk.
     Paint(Paint),
-    /// That every rank fill its pieces with zeros.
-    Clear(Pass),
+    /// That every rank give its pieces the values that they have where no layer has any.
+    Clear(Arc<Clearing>),
     /// That the node do without its link to this one, which has found that cut.
     Cut(NodeId),
 }
@@ -63,9 +68,26 @@ impl Content {
             Self::List(_, limit) => *limit as usize,
             Self::Offer(offer) => offer.extents.count() + offer.limit as usize,
             Self::Paint(paint) => paint.marks.count(),
-            Self::Clear(_) | Self::Cut(_) => 0,
+            Self::Clear(clearing) => clearing.fills.len(),
+            Self::Cut(_) => 0,
         }
     }
+}
+
+/// What ranks put under the layers, in some ranges of the file.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Clearing {
+    /// The pass, which comes before those of all layers.
+    pub pass: Pass,
+    /// The ranges and their values, zeros too. A rank leaves its other bytes alone.
+    #[serde(deserialize_with = "at_most::<MAX_CLEARING_FILLS, _, _>")]
+    pub fills: Vec<Fill>,
+}
+
+checked! {
+    /// Its fills have patterns, and are in order.
+    clearing: Clearing => fills::are_sound(&clearing.fills)
 }
 
 /// Asks the keeper of a page who wants some of its bytes.
@@ -173,14 +195,14 @@ pub struct PaintRank {
     pub strokes: Vec<Stroke>,
 }
 
-/// A leader has a rank fill some of its pieces with zeros. The reply is how many bytes that was, and
+/// A leader has a rank clear some of its pieces. The reply is how many bytes that was, and
 /// the offset from which to go on.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ClearRank {
     /// The call that it is for.
     pub attempt: AttemptId,
-    /// The pass.
-    pub pass: Pass,
+    /// Where, and with which values.
+    pub clearing: Arc<Clearing>,
     /// The rank clears a few megabytes from this offset on.
     pub from: u64,
 }

@@ -29,7 +29,7 @@ pub use letters::{Batch, Batches};
 pub use marks::Marks;
 pub use offers::{Dab, Offered, Offers};
 pub use pages::{KEEPERS, PAGES_KEPT, Page, Pages, most_pieces};
-pub use passes::{ScatterPlan, is_dense, parts_of_crowded, plan, suits};
+pub use passes::{Limits, ScatterPlan, is_dense, parts_of_crowded, plan, suits};
 pub use placing::{Painting, Placed};
 pub use survey::{Portion, Survey};
 pub use wants::{PIECE_BYTES, PageMerge, PageWants};

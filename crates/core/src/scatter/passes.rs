@@ -1,12 +1,16 @@
 //! Whether a restart is scattered, and into which pages and passes it is then cut.
 //!
 //! Where two layers hold the same byte, the newer one's pass comes later.
+//!
+//! A cell that cannot be scattered is read by ranges, and no pass touches its bytes. So its task needs no
+//! order among the passes, and a late task of theirs cannot spoil it.
 
 use std::collections::BTreeSet;
 
 use super::placing::equal_parts;
 use super::{PAGES_KEPT, Page, Pages, Painting, most_pieces, straight_peers};
 use crate::band::Band;
+use crate::fills::{self, Fill};
 use crate::image::Manifest;
 use crate::plan::CellStats;
 use crate::{ByteRange, Cluster, NodeId};
@@ -32,24 +36,45 @@ const MAX_REPEATED: usize = 1 << 20;
 /// A restart by segments.
 #[derive(Debug)]
 pub struct ScatterPlan {
-    /// Whether the ranks must first fill their pieces with zeros, because no layer may hold some of them.
-    pub needs_clearing: bool,
+    /// How many bytes the ranks get in the passes.
+    pub bytes: u64,
+    /// What the ranks must first give all those bytes, if no layer may hold some of them.
+    pub clearing: Vec<Fill>,
     /// The passes after that, in order.
     pub paintings: Vec<Painting>,
+    /// The cells that are left to be read by ranges, in order.
+    pub by_ranges: Vec<ByteRange>,
+}
+
+/// What decides for each cell whether it can be scattered.
+pub struct Limits {
+    most_pieces: u64,
+    riddled: Vec<ByteRange>,
+}
+
+impl Limits {
+    /// Those of a restart from `image`.
+    pub fn of(cluster: &Cluster, image: &Manifest) -> Self {
+        Self { most_pieces: most_pieces(cluster), riddled: riddled_bands(image) }
+    }
+
+    /// Whether a cell fits in a page, and meets no band with too many holes.
+    pub fn allow(&self, range: ByteRange, stats: &CellStats) -> bool {
+        stats.pieces <= self.most_pieces
+            && self.riddled.iter().all(|hull| hull.intersect(range).is_none())
+    }
 }
 
 /// Whether the `cells` of `image` had better be scattered than read by ranges.
 pub fn suits(cluster: &Cluster, image: &Manifest, cells: &[(ByteRange, CellStats)]) -> bool {
     let wanted: u64 = cells.iter().map(|(_, stats)| stats.bytes).sum();
-    let repeated = |band: &Band| band.ranges().len().saturating_sub(1) * band.members().count();
     wanted > cluster.group_bytes()
         && image.layers.len() <= MAX_LAYERS
         && (is_finely_interleaved(cluster, image) || has_many_readers(cluster, cells))
-        && image.bands().map(repeated).sum::<usize>() <= MAX_REPEATED
 }
 
 /// Takes out those `cells` that have more pieces than a page may, and gives their parts, to be counted
-/// anew. If that is of no use, it leaves the cells and gives nothing.
+/// anew. It leaves any for which that is of no use.
 pub fn parts_of_crowded(
     cluster: &Cluster,
     cells: &mut Vec<(ByteRange, CellStats)>,
@@ -59,30 +84,34 @@ pub fn parts_of_crowded(
     let count_of = |stats: &CellStats| stats.pieces.div_ceil(most - most / 8);
     let is_tiny =
         |stats: &CellStats| stats.bytes / stats.pieces < cluster.stripe / TINY_PIECES_IN_STRIPE;
-    let crowded = cells.iter().map(|(_, stats)| stats).filter(|stats| stats.pieces > most);
-    if crowded.clone().any(is_tiny) || crowded.map(count_of).sum::<u64>() > MAX_PARTS {
-        return Vec::new();
-    }
-    let crowded = cells.extract_if(.., |(_, stats)| stats.pieces > most);
+    let mut room = MAX_PARTS;
+    let crowded = cells.extract_if(.., |(_, stats)| {
+        let is_cut = stats.pieces > most && !is_tiny(stats) && count_of(stats) <= room;
+        room -= if is_cut { count_of(stats) } else { 0 };
+        is_cut
+    });
     let parts = crowded.flat_map(|(range, stats)| equal_parts(range, count_of(&stats)));
     parts.filter(|part| !part.is_empty()).collect()
 }
 
-/// The plan for scattering the `cells` of `image` to at least so many `nodes`. There is none if a cell has
-/// more pieces than a page may, or if fills may show.
+/// The plan for scattering the `cells` of `image` to at least so many `nodes`, if the [`Limits`] allow any.
 pub fn plan(
     cluster: &Cluster,
     nodes: usize,
     image: &Manifest,
     cells: &[(ByteRange, CellStats)],
 ) -> Option<ScatterPlan> {
-    let pages = paginate(cluster, nodes, cells)?;
-    let oldest = image.layers.last()?;
-    let needs_clearing = !is_dense(oldest, pages.first()?.range.cover(pages.last()?.range));
-    // Ranks can clear their pieces only with zeros.
-    if needs_clearing && !image.fills.is_empty() {
-        return None;
-    }
+    let limits = Limits::of(cluster, image);
+    let wanted = cells.iter().filter(|(_, stats)| stats.bytes > 0);
+    let (scattered, left): (Vec<_>, Vec<_>) =
+        wanted.partition(|(range, stats)| limits.allow(*range, stats));
+    let by_ranges = Vec::from_iter(left.into_iter().map(|(range, _)| *range));
+
+    let pages = paginate(cluster, nodes, &scattered);
+    let hull = pages.first()?.range.cover(pages.last()?.range);
+    let needs_clearing = !is_dense(image.layers.last()?, hull);
+    let cleared = hull.without(&by_ranges).filter(|_| needs_clearing);
+    let clearing = cleared.flat_map(|range| fills::covering(&image.fills, range)).collect();
     let mut paintings = Vec::new();
     // Each node leaves room for a page of a keeper that has failed. If that is not enough for all pages,
     // all layers are read within some before the next are merged.
@@ -93,7 +122,21 @@ pub fn plan(
         let layers = image.layers.iter().rev();
         paintings.extend(layers.filter_map(|it| Painting::of(cluster, it, &pages, bytes.take())));
     }
-    Some(ScatterPlan { needs_clearing, paintings })
+    let bytes = pages.iter().map(|page| page.bytes).sum();
+    Some(ScatterPlan { bytes, clearing, paintings, by_ranges })
+}
+
+/// The hulls of the fewest bands without which the tasks would not list too many holes.
+fn riddled_bands(image: &Manifest) -> Vec<ByteRange> {
+    let repeated = |band: &Band| band.ranges().len().saturating_sub(1) * band.members().count();
+    let mut bands = Vec::from_iter(image.bands().map(|band| (repeated(band), band.hull())));
+    bands.sort_unstable();
+    let mut sum = 0;
+    let riddled = bands.into_iter().skip_while(|(more, _)| {
+        sum += more;
+        sum <= MAX_REPEATED
+    });
+    riddled.map(|(_, hull)| hull).collect()
 }
 
 /// Whether a node that read one of the `cells` by ranges would dial more nodes than it has straight peers.
@@ -138,12 +181,8 @@ impl Counted {
     }
 }
 
-/// Joins `cells` into pages, unless one has more pieces than a page may.
-fn paginate(
-    cluster: &Cluster,
-    nodes: usize,
-    cells: &[(ByteRange, CellStats)],
-) -> Option<Vec<Counted>> {
+/// Joins `cells` into pages. None of them is empty, or has more pieces than a page may.
+fn paginate(cluster: &Cluster, nodes: usize, cells: &[&(ByteRange, CellStats)]) -> Vec<Counted> {
     let most = most_pieces(cluster);
     let total: u64 = cells.iter().map(|(_, stats)| stats.pieces).sum();
     // As many pages for every node, and so about as many offers.
@@ -151,7 +190,7 @@ fn paginate(
     let share = total.div_ceil(nodes.max(1) as u64 * nodes_pages);
     let enough = share.max(cluster.stripe / STRIPE_PER_PIECE_AT_LEAST);
     let mut pages = Vec::<Counted>::new();
-    for (range, stats) in cells.iter().filter(|(_, it)| it.bytes > 0) {
+    for (range, stats) in cells {
         let (range, bytes, pieces) = (*range, stats.bytes, stats.pieces);
         let first = stats.nodes.iter().next().unwrap_or(NodeId(0));
         let last = stats.nodes.iter().last().unwrap_or(NodeId(nodes as u32));
@@ -166,9 +205,8 @@ fn paginate(
                 page.pieces += pieces;
                 page.nodes = (page.nodes.0.min(first), page.nodes.1.max(last));
             }
-            None if pieces > most => return None,
             None => pages.push(Counted { range, bytes, pieces, nodes: (first, last) }),
         }
     }
-    Some(pages)
+    pages
 }

@@ -67,9 +67,10 @@ impl Painting {
         pages: &Pages,
         bytes: Option<u64>,
     ) -> Option<Self> {
-        let is_needed = |it: &Member| pages.meeting(it.segment.hull).iter().next().is_some();
+        let is_needed = |hull: ByteRange| pages.meeting(hull).iter().next().is_some();
+        let bands = bands_within(layer, pages.hull()).filter(|band| is_needed(band.hull()));
         let bands: Vec<_> =
-            bands_within(layer, pages.hull()).filter_map(|band| band.select(is_needed)).collect();
+            bands.filter_map(|band| band.select(|it| is_needed(it.segment.hull))).collect();
         let readers = cluster.aggregators.len().max(1) as u64;
         let share = bands.iter().map(Band::estimated_bytes).sum::<u64>() / readers;
         let group = cluster.group_bytes();

@@ -6,6 +6,7 @@ use super::*;
 use crate::band::{Band, Member};
 use crate::codec::{decode, encode};
 use crate::extents::Extents;
+use crate::fills::Fill;
 use crate::image::{Entry, Manifest};
 use crate::message::job::Listing;
 use crate::plan::CellStats;
@@ -197,7 +198,7 @@ fn each_segment_is_in_one_task_whole() {
     let plan =
         plan(&job(768), 768, &Manifest::of([vec![band.clone()]]), &cells(0..256, 800)).unwrap();
     let [painting] = &plan.paintings[..] else { panic!("{plan:?}") };
-    assert!(!plan.needs_clearing);
+    assert!(plan.clearing.is_empty());
     assert_eq!(painting.bytes, Some(2048 * MIB));
     let tasks = painting.place([].iter(), &homes(768));
     let parts = Vec::from_iter(tasks.iter().flat_map(|task| task.image.bands()));
@@ -315,7 +316,7 @@ fn layers_are_painted_oldest_first_in_each_round_of_pages_and_over_zeros_if_ther
     let update = Band::whole(segment(99, hole, MIB));
     let image = Manifest::of([vec![update], vec![gathered(32).without(&[hole]).unwrap()]]);
     let plan = plan(&job(1), 1, &image, &cells(0..8, 200_000)).unwrap();
-    assert!(plan.needs_clearing);
+    assert_eq!(plan.clearing, [Fill::of_zeros(ByteRange::at(0, 64 * MIB))]);
     let outline = |it: &Painting| {
         let is_gathered = it.place([].iter(), &homes(1))[0].image.fingerprint_key().is_some();
         (it.pages.hull().start / MIB, is_gathered, it.bytes)
@@ -324,4 +325,51 @@ fn layers_are_painted_oldest_first_in_each_round_of_pages_and_over_zeros_if_ther
         Vec::from_iter(plan.paintings.iter().map(outline)),
         [(0, true, None), (0, false, None), (32, true, None), (32, false, None)]
     );
+}
+
+fn page_ranges(painting: &Painting) -> Vec<ByteRange> {
+    painting.pages.iter().map(|(_, page)| page.range).collect()
+}
+
+#[test]
+fn a_cell_of_tiny_pieces_is_left_to_ranges_and_the_others_are_cleared_with_the_fills() {
+    let mebibytes = |start, end| ByteRange::new(start * MIB, end * MIB);
+    let fill = |range| Fill { range, pattern: vec![1, 2, 3] };
+    let band = gathered(20).without(&[mebibytes(1, 2)]).unwrap();
+    let image = Manifest { fills: vec![fill(mebibytes(4, 20))], ..Manifest::of([vec![band]]) };
+    let mut cells = cells(0..4, 800);
+    cells[1].1.pieces = MIB;
+    let plan = plan(&job(16), 16, &image, &cells).unwrap();
+    assert_eq!((plan.bytes, plan.by_ranges), (24 * MIB, vec![mebibytes(8, 16)]));
+    assert_eq!(page_ranges(&plan.paintings[0]), [mebibytes(0, 8), mebibytes(16, 32)]);
+    let cleared = [
+        Fill::of_zeros(mebibytes(0, 4)),
+        fill(mebibytes(4, 8)),
+        fill(mebibytes(16, 20)),
+        Fill::of_zeros(mebibytes(20, 32)),
+    ];
+    assert_eq!(plan.clearing, cleared);
+}
+
+#[test]
+fn a_cell_of_tiny_pieces_keeps_no_other_crowded_cell_from_being_cut() {
+    let mut cells = cells(0..2, MIB);
+    cells[1].1.bytes = 1024 * MIB;
+    let (tiny, other) = (cells[0].clone(), cells[1].0);
+    let parts = parts_of_crowded(&job(16), &mut cells);
+    assert_eq!(cells, [tiny]);
+    assert_eq!(parts.into_iter().reduce(ByteRange::cover), Some(other));
+}
+
+#[test]
+fn only_a_band_with_very_many_holes_is_left_to_ranges() {
+    let holes = Vec::from_iter((0..2000).map(|number| ByteRange::at(number * 1000 + 1, 8)));
+    let whole = gathered(1024);
+    let riddled = whole.cut_to(ByteRange::at(0, 8 * MIB)).unwrap().without(&holes).unwrap();
+    let rest = whole.cut_to(ByteRange::new(8 * MIB, 2048 * MIB)).unwrap();
+    let (image, cells) = (Manifest::of([vec![riddled, rest]]), cells(0..256, 800));
+    assert!(suits(&job(16), &image, &cells));
+    let plan = plan(&job(16), 16, &image, &cells).unwrap();
+    assert_eq!(plan.by_ranges, [cells[0].0]);
+    assert_eq!(plan.paintings[0].bytes, Some(2040 * MIB));
 }

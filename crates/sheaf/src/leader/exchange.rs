@@ -18,7 +18,7 @@ use sheaf_core::listing::NodeLists;
 use sheaf_core::memory::NoMemory;
 use sheaf_core::message::aggregator::TaskResult;
 use sheaf_core::message::job::{Describe, List, Listed, PingRanks, Stale};
-use sheaf_core::message::post::{ClearRank, HandOver, Pass, Relay};
+use sheaf_core::message::post::{ClearRank, Clearing, HandOver, Relay};
 use sheaf_core::message::rank::{RunStrand, StrandBytes, StrandProgress};
 use sheaf_core::message::share::{
     BorrowSlot, Deliver, LentSlot, NotMoved, Pull, ReturnSlot, Share,
@@ -180,10 +180,11 @@ impl LocalNode for Leader {
         self.memory.painter.paint(attempt, coats, links).await
     }
 
-    async fn clear(&self, attempt: AttemptId, pass: Pass) -> Result<u64, NotMoved> {
+    async fn clear(&self, attempt: AttemptId, clearing: Arc<Clearing>) -> Result<u64, NotMoved> {
         let links = self.state.read(|state| state.is_in(attempt).then(|| state.rank_links()));
+        let clearing = &clearing;
         let clear = |link: Link| async move {
-            let mut request = ClearRank { attempt, pass, from: 0 };
+            let mut request = ClearRank { attempt, clearing: clearing.clone(), from: 0 };
             let mut cleared = 0;
             while let (bytes @ 1.., next) = link.call(&request).await.map_err(not_moved)?? {
                 cleared += bytes;

@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use sheaf_core::extents::Extents;
+use sheaf_core::fills::{self, Fill};
 use sheaf_core::message::job::Stale;
 use sheaf_core::message::post::{ClearRank, PaintRank, Pass, Stroke};
 use sheaf_core::message::share::{CopyResult, NotMoved};
@@ -16,7 +18,8 @@ use super::Lender;
 /// The most that one request clears, in units of the lender's budget. The rank answers no ping meanwhile.
 const BUDGETS_CLEARED: u64 = 16;
 const MAX_CLEARED_PIECES: usize = 1 << 14;
-static ZEROS: [u8; 16 << 10] = [0; _];
+/// Pieces are cleared from a sample of their fill that is this long at most.
+const SAMPLE: u64 = 16 << 10;
 
 impl Lender {
     pub(super) async fn paint(
@@ -53,17 +56,47 @@ impl Lender {
 
     pub(super) async fn clear(
         self: Arc<Self>,
-        Incoming { request: ClearRank { attempt, pass, from }, .. }: Incoming<ClearRank>,
+        Incoming { request: ClearRank { attempt, clearing, from }, .. }: Incoming<ClearRank>,
     ) -> Result<(u64, u64), NotMoved> {
         self.host.step(Step::RankCopying).await;
-        let rest = ByteRange::new(from, MAX_FILE_SIZE);
+        let table = self.table(attempt)?;
         let most = BUDGETS_CLEARED * self.budget.total() as u64;
-        let extents = self.table(attempt)?.first_extents(rest, most, MAX_CLEARED_PIECES);
-        let length = extents.bytes() as usize;
-        let zeros_from = |start: usize| &ZEROS[..ZEROS.len().min(length - start)];
-        let zeros = (0..length).step_by(ZEROS.len()).map(zeros_from);
-        self.in_pass(attempt, pass, || self.give(attempt, extents.iter(), zeros))?;
-        Ok((extents.bytes(), extents.hull().end))
+        let (mut bytes, mut pieces, mut next) = (0, 0, from);
+        for fill in fills::meeting(&clearing.fills, ByteRange::new(from, MAX_FILE_SIZE)) {
+            let rest = ByteRange::new(from.max(fill.range.start), fill.range.end);
+            let extents = table.first_extents(rest, most - bytes, MAX_CLEARED_PIECES - pieces);
+            if extents.bytes() == 0 {
+                continue;
+            }
+            self.in_pass(attempt, clearing.pass, || self.give_fill(attempt, fill, &extents))?;
+            bytes += extents.bytes();
+            pieces += extents.count();
+            next = extents.hull().end;
+            let is_unfinished = extents.bytes() < table.extents().packed(rest).len();
+            if is_unfinished || bytes >= most || pieces >= MAX_CLEARED_PIECES {
+                break;
+            }
+        }
+        Ok((bytes, next))
+    }
+
+    /// Gives `extents` the values that `fill` has there.
+    fn give_fill(
+        &self,
+        attempt: AttemptId,
+        fill: &Fill,
+        extents: &Extents,
+    ) -> Result<(), NotMoved> {
+        let period = fill.pattern.len() as u64;
+        let mut sample = vec![0; (SAMPLE.min(extents.bytes()) + period) as usize];
+        fill.paint(0, &mut sample);
+        let sample = &sample;
+        let values = extents.iter().flat_map(|range| {
+            (range.start..range.end).step_by(SAMPLE as usize).map(move |offset| {
+                &sample[ByteRange::at(offset % period, SAMPLE.min(range.end - offset)).indices()]
+            })
+        });
+        self.give(attempt, extents.iter(), values)
     }
 
     /// Runs `write`, unless the rank has taken bytes of a later pass.

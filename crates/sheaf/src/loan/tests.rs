@@ -2,7 +2,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sheaf_core::message::post::{ClearRank, PaintRank, Stroke};
+use sheaf_core::fills::Fill;
+use sheaf_core::message::post::{ClearRank, Clearing, PaintRank, Stroke};
 use sheaf_core::message::share::RankRanges;
 use sheaf_core::table::Overlaps;
 use sheaf_core::{Call, Piece, Rank, RunId};
@@ -30,6 +31,10 @@ fn table(pieces: &[(u64, u64)]) -> Table {
 fn wanted(attempt: AttemptId, range: Range<u64>, bytes: u32) -> TakePacket {
     let range = ByteRange::new(range.start, range.end);
     TakePacket { attempt, ranges: RankRanges { rank: Rank(0), range, bytes } }
+}
+
+fn clear_with(fills: Vec<Fill>) -> ClearRank {
+    ClearRank { attempt: ATTEMPT, clearing: Arc::new(Clearing { pass: Pass(1), fills }), from: 0 }
 }
 
 impl Rig {
@@ -126,7 +131,7 @@ async fn late_bytes_of_an_earlier_pass_do_not_cover_those_of_a_later_one() {
         let request = PaintRank { attempt, strokes };
         rig.link.exchange(&request, vec![Bytes::from(bytes)]).await.unwrap().0.map(drop)
     };
-    let clear = ClearRank { attempt: ATTEMPT, pass: Pass(1), from: 0 };
+    let clear = clear_with(vec![Fill::of_zeros(ByteRange::ALL)]);
     assert_eq!(rig.link.call(&clear).await.unwrap(), Ok((6, 14)));
     assert_eq!(paint(ATTEMPT, 2, 10, "old").await, Ok(()));
     assert_eq!(paint(ATTEMPT, 3, 11, "NEW").await, Ok(()));
@@ -136,4 +141,35 @@ async fn late_bytes_of_an_earlier_pass_do_not_cover_those_of_a_later_one() {
     assert_eq!(paint(ATTEMPT, 2, 10, "old").await, Ok(()));
     rig.link.call(&clear).await.unwrap().unwrap();
     assert_eq!(*rig.memory.lock(), b"oNEW\0\0");
+}
+
+#[tokio::test(start_paused = true)]
+async fn clearing_gives_each_byte_its_fill_in_several_steps_and_leaves_the_others_alone() {
+    let rig = Rig::new().await;
+    let short = (0..40_000).map(|number| Piece { offset: number * 7, length: 5 });
+    let pieces = Vec::from_iter(short.chain([Piece { offset: 300_001, length: 50_000 }]));
+    let table = Table::of_buffer(&pieces, 1 << 20, Overlaps::Allow).unwrap();
+    *rig.memory.lock() = vec![b'.'; 250_000];
+    let source = Arc::new(rig.memory.clone() as Arc<dyn RankMemory>);
+    let _loan = rig.lender.lend(ATTEMPT, Arc::new(table), source, Direction::Give);
+    let fills = vec![
+        Fill::of_cell(ByteRange::new(2, 5), b"xy".into()),
+        Fill::of_cell(ByteRange::new(5, 7), b"z".into()),
+        Fill::of_zeros(ByteRange::new(7, 200_001)),
+        Fill::of_cell(ByteRange::new(210_002, 350_000), b"abc".into()),
+    ];
+
+    let (mut request, mut cleared) = (clear_with(fills.clone()), Vec::new());
+    while let (bytes @ 1.., next) = rig.link.call(&request).await.unwrap().unwrap() {
+        cleared.push(bytes as usize);
+        request.from = next;
+    }
+
+    let mut file = vec![b'.'; 350_001];
+    fills.iter().for_each(|fill| fill.paint(fill.range.start, &mut file[fill.range.indices()]));
+    let values = |piece: &Piece| file[ByteRange::at(piece.offset, piece.length).indices()].to_vec();
+    let expected = Vec::from_iter(pieces.iter().flat_map(values));
+    assert!(*rig.memory.lock() == expected);
+    assert_eq!(cleared.len(), 3);
+    assert_eq!(cleared.iter().sum::<usize>(), expected.iter().filter(|it| **it != b'.').count());
 }

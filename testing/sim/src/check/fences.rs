@@ -36,6 +36,8 @@ struct Epochs {
     granted: BTreeMap<Epoch, (ByteRange, NodeSet)>,
     fenced_at: BTreeMap<Epoch, Duration>,
     replaced: BTreeSet<Epoch>,
+    is_read_by_ranges: bool,
+    is_scattered: bool,
 }
 
 /// The request in a frame, if it is one of this kind.
@@ -87,7 +89,12 @@ impl Fences {
             Task::Check(_) => world.count("checks for overlaps"),
             Task::Inherit(_) => world.count("inherited by the nodes"),
             Task::ReadBack(_) => world.count("read back by the nodes"),
-            Task::Clear(..) => world.count("cleared before scattering"),
+            Task::Clear(_, clearing) => {
+                world.count("cleared before scattering");
+                if clearing.fills.iter().any(|fill| fill.pattern != [0]) {
+                    world.count("cleared with fills");
+                }
+            }
             Task::Scatter(cell, ..) if cell.image.fingerprint_key().is_some() => {
                 world.count("scattered")
             }
@@ -103,7 +110,13 @@ impl Fences {
             _ => Default::default(),
         };
         let mut attempts = self.0.lock();
-        let Epochs { granted, fenced_at, replaced } = attempts.entry(attempt).or_default();
+        let Epochs { granted, fenced_at, replaced, is_read_by_ranges, is_scattered } =
+            attempts.entry(attempt).or_default();
+        *is_read_by_ranges |= matches!(*task, Task::Load(_));
+        *is_scattered |= matches!(*task, Task::Scatter(..));
+        if *is_read_by_ranges && *is_scattered {
+            world.count("read by both routes");
+        }
         // A grant that races one still running replaces nothing. A grant that was not overheard may
         // be running.
         let has_heard_all = granted.range(..epoch).count() + 1 == epoch.0 as usize;

@@ -43,6 +43,9 @@ impl Image {
         let (plan, size) = (&call.plan, call.plan.size as usize);
         let (mut bytes, mut declared) =
             (base.map_or(vec![], |b| b.bytes.clone()), vec![false; size]);
+        if let Some(cell) = plan.fill() {
+            bytes = cell.repeat(size / cell.len());
+        }
         bytes.resize(size, 0);
         for range in plan.ranges() {
             bytes[range.indices()]
