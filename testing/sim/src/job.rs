@@ -429,7 +429,7 @@ impl Job {
         };
         let mut plan = Plan { file, verb, size, layout, defect: None, salt: rng.any() };
         if self.world.has_many_nodes() {
-            plan.file.has_fill = rng.one_in(2);
+            plan.file.has_fill = rng.one_in(2) && plan.file.key().draft_owner().is_none();
             match &mut plan.verb {
                 Verb::Save { inherit, .. } if last == 0 => *inherit &= !plan.file.has_fill,
                 Verb::Save { .. } => self.keep_gathered(&mut plan),
