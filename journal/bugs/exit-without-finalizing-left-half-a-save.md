@@ -6,8 +6,9 @@
 
 **Cause.** Only a status other than 0 counted as an error.
 
-**Fix.** So does any exit that has not finalized. `_exit` runs no code of Sheaf's, and is still like a kill.
+**Fix.** So does any exit that has not finalized. `_exit`, `_Exit` and `quick_exit` run no handler, so the layer takes those calls over too.
+One that a signal's handler or MPI itself makes is still like a kill: no exception has closed a file then, and a model that saves in one open would need a person after each time limit or lost node.
 
-**Test.** `stored/exit_without_finalize_or_handlers_leaves_half_a_save_undoubted`, which is expected to fail for `_exit` alone.
+**Test.** `stored/exit_without_finalize_or_handlers_leaves_half_a_save_undoubted`.
 
-**Cost.** None.
+**Cost.** A program that leaves by `_exit` with an error, or without finalizing, now pays as one that calls `exit` does.

@@ -1,7 +1,9 @@
 /* Whether the program is ending, and how. HDF5 then closes whatever is open: see hdf5_closes.c. */
 #include "shim.h"
 
+#include <signal.h>
 #include <stdlib.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 static _Atomic bool is_watching, is_finalizing, is_exiting, is_exiting_with_error, has_noted_failure;
@@ -19,6 +21,67 @@ static void note_failure(int status, void *unused __attribute__((unused))) {
 __attribute__((destructor)) static void note_exit_without_finalizing(void) {
     if (!is_finalizing && !has_noted_failure) note_failure(EXIT_FAILURE, NULL);
 }
+
+/* A handler's signal is blocked while it runs. */
+static bool may_be_in_signal_handler(void) {
+    sigset_t blocked;
+    pthread_sigmask(SIG_BLOCK, NULL, &blocked);
+    for (int number = 1; number < NSIG; number++) {
+        struct sigaction action;
+        if (sigismember(&blocked, number) != 1 || sigaction(number, NULL, &action) != 0) continue;
+        if (action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN) return true;
+    }
+    return false;
+}
+
+/* MPI ends a rank by itself if the launcher or another rank has been killed. */
+static bool is_within_mpi(void *caller) {
+    static const char *const libraries[] = {"libmpi", "libopen-", "libpmi", "mca_"};
+    for (size_t i = 0; i < sizeof libraries / sizeof *libraries; i++)
+        if (is_in_library(caller, libraries[i])) return true;
+    return false;
+}
+
+static int leaving_status;
+
+static _Noreturn void leave(int signal __attribute__((unused))) {
+    for (;;) syscall(SYS_exit_group, leaving_status);
+}
+
+/* A little over ERROR_EXIT, for which ending_with_error waits. */
+enum { LONGEST_LEAVING_SECONDS = 65 };
+
+/* A handler that leaves its signal unblocked may have interrupted malloc, and the process must still end. */
+static void leave_in_time(int status) {
+    leaving_status = status;
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = leave}, NULL);
+    sigset_t alarms;
+    sigemptyset(&alarms);
+    sigaddset(&alarms, SIGALRM);
+    pthread_sigmask(SIG_UNBLOCK, &alarms, NULL);
+    alarm(LONGEST_LEAVING_SECONDS);
+}
+
+/* Follows a call that runs no exit handler, such as Python's os._exit. If a signal or MPI has led to that, no
+ * exception has closed a file, and it is like a kill. */
+static void note_sudden_exit(int status, void *caller) {
+    /* A child of vfork comes here too, and shares this memory. */
+    if (getpid() != rank_process || has_noted_failure || (status == 0 && is_finalizing)) return;
+    if (may_be_in_signal_handler() || is_own_call(caller) || is_within_mpi(caller)) return;
+    leave_in_time(status);
+    note_failure(EXIT_FAILURE, NULL);
+}
+
+#define SUDDEN_EXIT(function)                                                                      \
+    void function(int status) {                                                                    \
+        note_sudden_exit(status, __builtin_return_address(0));                                     \
+        (NEXT(function) ?: function)(status);                                                      \
+        __builtin_unreachable();                                                                   \
+    }
+
+SUDDEN_EXIT(_exit)
+SUDDEN_EXIT(_Exit)
+SUDDEN_EXIT(quick_exit)
 
 /* For a communicator of one rank MPICH calls exit, with a code that may be 0. It returns only if it
  * refuses the call. */

@@ -136,7 +136,9 @@ impl Change {
         options: FolderOptions,
     ) -> Result<Vec<Unpinned>, SheafError> {
         let patience = timeouts::folder_expiry_patience(missed(committed, &numbers));
-        let pushed_out = self.pushed_out(committed, numbers, options, Duration::ZERO).await?;
+        let mut pushed_out = self.pushed_out(committed, numbers, options, Duration::ZERO).await?;
+        let spared = committed.checkpoint.kept_for_error_exit();
+        pushed_out.checkpoints.retain(|old| Some(old.number()) != spared);
         let mut read_back = Some(committed.checkpoint.attempt);
         self.confirm(pushed_out, committed.policy.keep, &mut read_back, patience).await
     }

@@ -5,6 +5,7 @@
 //!   in doubt, or else it is empty. The user settles the file by renaming it or removing it.
 //! - Meanwhile no other job opens what is at the name or replaces it, unless that is this very version.
 //! - Nor does it open a version in doubt under any other name to which its [trail](crate::trail) leads.
+//!   That holds on once another job has saved the name, or `NAME.JOB.whole` has yielded its room.
 
 use std::io;
 use std::os::fd::BorrowedFd;
@@ -60,10 +61,29 @@ pub fn doubter(place: &Place, notes: &[Listed]) -> io::Result<Option<u64>> {
     Ok(None)
 }
 
+/// Comes before anybody but the user removes the doubt of a `job`, which has these `notes` among others. The versions
+/// that have left the name stay in doubt.
+pub fn hand_over(place: &Place, job: u64, notes: &[Listed]) -> io::Result<()> {
+    let Some(whole) = place.kept(job, Note::Whole).status()? else { return Ok(()) };
+    // The job has died before its first version in doubt had the name.
+    if place.holds(whole.version.inode)? {
+        return Ok(());
+    }
+    let deleted = place.kept(job, Note::Deleted).status()?.filter(|deleted| deleted.links == 1);
+    for listed in notes.iter().filter(|it| (it.number, it.note) == (job, Note::Trail)) {
+        if !deleted.is_some_and(|deleted| trail::leads_to(listed, deleted.version)) {
+            trail::note_moved(place, listed)?;
+        }
+    }
+    Ok(())
+}
+
 /// A job that has a version in doubt, and the name under which it wrote that.
 struct Doubter {
     origin: Place,
     job: u64,
+    /// The version's own note, if the rest of the doubt has been [handed over](hand_over).
+    moved: Option<Listed>,
 }
 
 /// The jobs that have the inode in doubt which was `found` at the name of `place`, by its trail.
@@ -74,9 +94,12 @@ fn follow_trail(place: &Place, file: &Path, found: Status) -> io::Result<Vec<Dou
             Err(error) if is_unusable_place(&error) => continue,
             listed => listed?,
         };
-        for listed in notes.iter().filter(|listed| trail::may_lead_to(listed, found.version)) {
-            if whole_of(&origin, listed.number, place)?.is_some() {
-                doubters.push(Doubter { origin: origin.clone(), job: listed.number });
+        for listed in notes.into_iter().filter(|listed| trail::may_lead_to(listed, found.version)) {
+            let job = listed.number;
+            if whole_of(&origin, job, place)?.is_some() {
+                doubters.push(Doubter { origin: origin.clone(), job, moved: None });
+            } else if listed.note == Note::Moved && if_trusted(&listed.entry, place)?.is_some() {
+                doubters.push(Doubter { origin: origin.clone(), job, moved: Some(listed) });
             }
         }
     }
@@ -85,9 +108,14 @@ fn follow_trail(place: &Place, file: &Path, found: Status) -> io::Result<Vec<Dou
 
 /// What the `job` keeps at `origin`, if that can put the file at `place` in doubt.
 fn whole_of(origin: &Place, job: u64, place: &Place) -> io::Result<Option<Status>> {
-    let Some(whole) = origin.kept(job, Note::Whole).status()? else { return Ok(None) };
-    // In a directory such as /tmp, a stranger could otherwise keep the user from the file.
-    Ok(could_have_written(whole.owner, &place.file(), &place.dir)?.then_some(whole))
+    if_trusted(&origin.kept(job, Note::Whole), place)
+}
+
+/// What is at `entry`, unless that is a stranger's. In a directory such as /tmp, a stranger could otherwise keep the
+/// user from the file at `place`.
+fn if_trusted(entry: &Entry, place: &Place) -> io::Result<Option<Status>> {
+    let Some(found) = entry.status()? else { return Ok(None) };
+    Ok(could_have_written(found.owner, &place.file(), &place.dir)?.then_some(found))
 }
 
 /// Fails if another job has the inode in doubt that was `found` at `place`, and that the path `file` leads to.
@@ -98,7 +126,8 @@ fn judge(place: &Place, job: u64, notes: &[Listed], file: &Path, found: Status) 
         // The job may be about to replace that version, or have died just before.
         if whole_of(place, listed.number, place)?.is_some_and(|it| identity(it) != identity(found))
         {
-            return Err(refusal(&Doubter { origin: place.clone(), job: listed.number }, place));
+            let doubter = Doubter { origin: place.clone(), job: listed.number, moved: None };
+            return Err(refusal(&doubter, place));
         }
     }
     let doubters = follow_trail(place, file, found)?;
@@ -130,7 +159,7 @@ pub fn check_inode(place: &Place, opened: BorrowedFd, job: u64) -> Result<()> {
 /// If the file may still be in doubt.
 pub fn note_rename(place: &Place, job: u64) -> Result<()> {
     let Some(found) = place.file().status()?.filter(Status::is_file) else { return Ok(()) };
-    for Doubter { origin, job: doubter } in follow_trail(place, &place.given, found)? {
+    for Doubter { origin, job: doubter, .. } in follow_trail(place, &place.given, found)? {
         if doubter == guard::owner(job) && !origin.holds(found.version.inode)? {
             settle(&origin, doubter)?;
             trail::forget(&place.file());
@@ -158,7 +187,10 @@ pub fn kept_versions(place: &Place, job: u64) -> Vec<(Entry, bool)> {
 }
 
 /// Unless a version is certain, any may be the only whole save. So no command then destroys one.
-fn refusal(Doubter { origin, job }: &Doubter, place: &Place) -> Error {
+fn refusal(Doubter { origin, job, moved }: &Doubter, place: &Place) -> Error {
+    if let Some(note) = moved {
+        return refusal_as_moved(origin, note);
+    }
     let noted = provisional::read_note(origin, *job).unwrap_or_default();
     let why = reason_for_doubt("it", noted.is_none_or(|noted| noted.save.is_in_doubt));
     let (whole, file) = (quoted(&origin.kept(*job, Note::Whole)), quoted(&place.file()));
@@ -198,4 +230,13 @@ fn refusal(Doubter { origin, job }: &Doubter, place: &Place) -> Error {
         message += " No earlier version is kept";
     }
     ErrorKind::Conflict.because(message)
+}
+
+fn refusal_as_moved(origin: &Place, note: &Listed) -> Error {
+    let link = trail::link_of(origin, note).map(|link| quoted(&link)).unwrap_or_default();
+    ErrorKind::Conflict.because(format!(
+        "it was moved away from {origin} after a job had not ended well, so it may mix two saves, or lack a part. \
+         Any earlier versions have stayed with that name. To keep the file as it is, run `rm -f {} {link}`.",
+        quoted(&note.entry)
+    ))
 }

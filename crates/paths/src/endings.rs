@@ -115,13 +115,15 @@ pub fn clear_for_removal(dir: &Path) -> bool {
             let Some(file) = name.as_bytes().strip_prefix(b".") else { continue };
             let place = any.neighbour(OsStr::from_bytes(file));
             // A trail's link is no directory.
-            for Listed { number, note, entry } in place.list_notes().unwrap_or_default() {
+            for listed in place.list_notes().unwrap_or_default() {
+                let Listed { number, note, .. } = listed;
                 match note {
                     Note::Whole | Note::Likely | Note::Older | Note::Deleted => {
                         kept::remove(&place, number, note)?;
                     }
                     Note::Trail => trail::remove_all(&place, number)?,
-                    Note::Save => entry.remove()?,
+                    Note::Moved => trail::remove(&place, &listed)?,
+                    Note::Save => listed.entry.remove()?,
                     _ => {}
                 }
             }

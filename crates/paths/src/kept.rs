@@ -11,6 +11,7 @@
 
 use std::io;
 
+use crate::doubt;
 use crate::entry::Entry;
 use crate::error::{if_present, insist, may_pass, undone};
 use crate::permissions::could_have_written;
@@ -94,7 +95,13 @@ pub fn free_last_room(places: &[Place]) -> u64 {
         }
     }
     versions.sort_by_key(|(turn, ..)| *turn);
+    let give_up = |place: &Place, job, note| {
+        if note == Note::Whole {
+            doubt::hand_over(place, job, &place.list_notes()?)?;
+        }
+        remove(place, job, note)
+    };
     let mut freed =
-        versions.into_iter().filter_map(|(_, place, job, note)| remove(place, job, note).ok());
+        versions.into_iter().filter_map(|(_, place, job, note)| give_up(place, job, note).ok());
     freed.find(|room| *room > 0).unwrap_or(0)
 }

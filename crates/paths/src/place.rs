@@ -25,6 +25,7 @@
 //! | `.NAME/DRAFT.previous` | the previous version, until the commit that replaces it is durable |
 //! | `.NAME/JOB.save` | what the job's [closes](crate::provisional) have been |
 //! | `.NAME/JOB.marked` | a note that a save of the file may take several opens |
+//! | `.NAME/JOB.TAG.moved` | a note that a version had left the name while in [doubt](crate::doubt). Only the user removes it |
 //! | `.NAME/DRAFT.newer` | a note that the draft is an [unfinished](crate::unfinished) save of a job that has ended well |
 //! | `.NAME/JOB.record`, `.lock` and `.new` | the job's [record](crate::record) |
 //!
@@ -92,9 +93,10 @@ pub(crate) enum Note {
     Likely,
     Marked,
     Trail,
+    Moved,
 }
 
-const SUFFIXES: [(Note, &str); 27] = [
+const SUFFIXES: [(Note, &str); 28] = [
     (Note::Blank, "blank"),
     (Note::Unsynced, "unsynced"),
     (Note::Synced, "synced"),
@@ -122,6 +124,7 @@ const SUFFIXES: [(Note, &str); 27] = [
     (Note::Likely, "likely"),
     (Note::Marked, "marked"),
     (Note::Trail, "trail"),
+    (Note::Moved, "moved"),
 ];
 
 /// A name that a listing of the hidden directory has shown.

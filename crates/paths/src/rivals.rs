@@ -20,7 +20,7 @@ use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::place::{Listed, Note, Place};
 use crate::previous::check_no_other_copy;
 use crate::record::{Record, Wait};
-use crate::{earlier, kept, trail};
+use crate::{doubt, earlier, kept, trail};
 
 pub fn conflict() -> Error {
     ErrorKind::Conflict
@@ -102,6 +102,9 @@ fn overtake(
     for rival in rivals().filter(|rival| matches!(rival.note, Note::Next | Note::Copy)) {
         rival.entry.remove()?;
     }
+    for rival in rivals().filter(|rival| rival.note == Note::Whole) {
+        doubt::hand_over(place, rival.number, &notes)?;
+    }
     check()?;
     Ok(Overtaken(notes))
 }
@@ -121,6 +124,8 @@ impl Overtaken {
                 Note::Reader if listed.is_reader_of(inode) => {}
                 // These were removed before the rename. One that is there again is a later try's.
                 Note::Next => {}
+                // Its version may be anywhere.
+                Note::Moved => {}
                 Note::Earlier => _ = earlier::remove(place, number),
                 Note::Trail => _ = trail::remove(place, listed),
                 // The close that ends this save still needs these, and then removes them.

@@ -3,6 +3,9 @@
 //! Beside the notes lies one that has the version's inode, size and time. Two things lead to it: a link in
 //! `sheaf-incomplete/` that is named likewise, and an attribute of the inode, which goes along to other directories.
 //! Neither means anything by itself, so one that is left over does no harm.
+//!
+//! A job's doubt goes on to whoever saves the name next. Nothing shows whether a version that has left the name by then
+//! was removed or moved, so its trail gets a second note, [`Note::Moved`], which keeps that version in doubt by itself.
 
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -25,11 +28,19 @@ fn tag_of(version: Version) -> String {
 }
 
 fn tag_in(listed: &Listed) -> Option<&str> {
-    listed.entry.name().to_str()?.split('.').nth(1).filter(|_| listed.note == Note::Trail)
+    let has_tag = matches!(listed.note, Note::Trail | Note::Moved);
+    listed.entry.name().to_str()?.split('.').nth(1).filter(|_| has_tag)
 }
 
 fn link(place: &Place, tag: &str) -> Entry {
     place.incomplete_dir().join(format!(".{tag}.trail"))
+}
+
+fn make(place: &Place, entry: &Entry) -> io::Result<()> {
+    insist(|| match entry.create_note(Path::new(place.name())) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        made => made,
+    })
 }
 
 /// Lays the trail of the `job`'s `version`, whose inode is at `file`.
@@ -37,10 +48,7 @@ pub fn lay(place: &Place, job: u64, file: &Entry, version: Version) -> io::Resul
     let tag = tag_of(version);
     // The note comes first, since the link is removed by it.
     for entry in [place.tagged_note(job, &tag, Note::Trail), link(place, &tag)] {
-        insist(|| match entry.create_note(Path::new(place.name())) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
-            made => made,
-        })?;
+        make(place, &entry)?;
     }
     // Not every file system has attributes.
     if let Ok(Some(opened)) = file.open_inode(version.inode, OFlags::RDONLY) {
@@ -60,8 +68,25 @@ pub fn may_lead_to(listed: &Listed, version: Version) -> bool {
     tag_in(listed).is_some_and(|tag| tag.ends_with(&end))
 }
 
+/// Keeps the version in doubt, durably, to which this note leads, whatever becomes of its job's other notes.
+pub fn note_moved(place: &Place, listed: &Listed) -> io::Result<()> {
+    let Some(tag) = tag_in(listed) else { return Ok(()) };
+    make(place, &place.tagged_note(listed.number, tag, Note::Moved))?;
+    place.hidden_dir().sync_dir()
+}
+
+/// The link that leads to this note.
+pub fn link_of(place: &Place, listed: &Listed) -> Option<Entry> {
+    tag_in(listed).map(|tag| link(place, tag))
+}
+
 pub fn remove(place: &Place, listed: &Listed) -> io::Result<()> {
-    tag_in(listed).map_or(Ok(()), |tag| link(place, tag).remove())?;
+    if let Some(tag) = tag_in(listed) {
+        let moved = place.tagged_note(listed.number, tag, Note::Moved);
+        if listed.note == Note::Moved || moved.status()?.is_none() {
+            link(place, tag).remove()?;
+        }
+    }
     listed.entry.remove()
 }
 

@@ -172,7 +172,7 @@ impl Context {
     }
 
     /// For a write that lacks room. Removes what no refusal names: the older checkpoints of deleted files, and
-    /// what was kept for a doubt that is settled. Only if there is none of that, and this `is_last_resort`, the
+    /// what was kept for a doubt that is settled or has not arisen. Only if there is none of that, and this `is_last_resort`, the
     /// older half of the deleted files go. Those with pins stay. Says whether there was anything that may go.
     pub(crate) async fn free_kept_versions(&self, is_last_resort: bool) -> bool {
         if self.frees_deleted_files.is_none() {
@@ -182,7 +182,8 @@ impl Context {
         for (file, record) in self.backend.files(self).await.unwrap_or_default() {
             // A file that is damaged or closed to this user must not keep the others.
             let Ok(Some(newest)) = self.backend.marked_newest(self, &file).await else { continue };
-            if newest.mark.is_none() || (newest.deleter().is_some() && has_pins(&record)) {
+            let may_have_spare = newest.mark.is_some() || newest.kept_for_error_exit().is_some();
+            if !may_have_spare || (newest.deleter().is_some() && has_pins(&record)) {
                 continue;
             }
             let spare = record.spare_under(&newest, self.cluster.keep);

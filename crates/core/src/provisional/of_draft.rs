@@ -78,6 +78,12 @@ impl KeptCheckpoint {
         save.map(|save| save.earlier).unwrap_or_default()
     }
 
+    /// The version that its refusal will name if its job exits with an error. That outlasts this checkpoint's commit,
+    /// however few the file keeps, but yields its room while there is no doubt.
+    pub fn kept_for_error_exit(&self) -> Option<Checkpoint> {
+        self.save.as_ref().filter(|save| save.may_be_cut_short)?.earlier.undoubted
+    }
+
     /// The job that has deleted its file, if one has.
     pub fn deleter(&self) -> Option<RunId> {
         match self.mark.as_deref().copied() {
@@ -127,6 +133,7 @@ impl KeptCheckpoint {
     /// this `SHEAF_KEEP_EVERY`. One that is in doubt loses its pin for now.
     pub fn prepare_commit(&mut self, keep: u32, keep_every: Option<NonZero<u64>>) {
         let (number, first_replaced) = (self.number, self.first_number());
+        let for_error_exit = self.kept_for_error_exit();
         let Some(save) = &mut self.save else { return };
         let is_in_doubt = save.is_in_doubt;
         if is_in_doubt {
@@ -136,7 +143,8 @@ impl KeptCheckpoint {
         }
         // No refusal may name what this commit lets expire.
         let stays = |kept: &Checkpoint| {
-            *kept < first_replaced && (is_in_doubt || first_replaced.0 - kept.0 < u64::from(keep))
+            let is_spared = is_in_doubt || Some(*kept) == for_error_exit;
+            *kept < first_replaced && (is_spared || first_replaced.0 - kept.0 < u64::from(keep))
         };
         let Earlier { undoubted, likely } = save.earlier;
         save.earlier = Earlier { undoubted: undoubted.filter(stays), likely: likely.filter(stays) };

@@ -27,6 +27,7 @@ impl File {
         let expires = |old: &&KeptCheckpoint| expiry.expires(old.number, condition_of(old));
         let expiring = self.checkpoints.iter().rev().filter(expires);
         let mut expiring = Vec::from_iter(expiring.map(|old| old.number));
+        expiring.retain(|number| Some(*number) != new.kept_for_error_exit());
         expiring.reverse();
         self.reclaim(&expiring);
     }
