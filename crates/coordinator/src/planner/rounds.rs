@@ -2,7 +2,7 @@
 //!
 //! - The clearing is done before any round begins.
 //! - Within a round, a pass begins when the one before is done. It is probed, surveyed and then read.
-//! - A round begins once the one before has its first tasks that read, so it is surveyed beside those.
+//! - The first round is surveyed alone, so that reading begins soon. The others are surveyed beside the reads.
 //! - No round begins while the one [`LIVE_ROUNDS`] before it is unfinished. So keepers have room for all the
 //!   pages that are asked about.
 
@@ -40,6 +40,9 @@ pub struct Rounds {
     live: BTreeMap<Option<usize>, Round>,
     /// The round of each task.
     of_task: Vec<Option<usize>>,
+    has_begun_to_read: bool,
+    /// Whether some probes have shown that surveys pay. Later passes then do without probes.
+    do_surveys_pay: bool,
 }
 
 #[derive(Default)]
@@ -77,6 +80,8 @@ impl Rounds {
             waiting: plan.paintings.into(),
             live: BTreeMap::new(),
             of_task: Vec::new(),
+            has_begun_to_read: false,
+            do_surveys_pay: false,
         }
     }
 
@@ -118,10 +123,8 @@ impl Rounds {
             return Some(*number);
         }
         let next = self.waiting.front()?.round;
-        let lets_it_begin = |(number, round): (&Option<usize>, &Round)| {
-            number.is_some_and(|number| next < number + LIVE_ROUNDS) && round.passes > 0
-        };
-        if !self.live.iter().all(lets_it_begin) {
+        let has_room = |oldest: usize| self.has_begun_to_read && next < oldest + LIVE_ROUNDS;
+        if self.live.keys().next().is_some_and(|oldest| !oldest.is_some_and(has_room)) {
             return None;
         }
         let passes = self.waiting.partition_point(|painting| painting.round == next);
@@ -149,12 +152,16 @@ impl Rounds {
         let Some(painting) = round.paintings.front() else { return Ok(None) };
         // Aggregators that are on no node of the job have no use for a survey.
         let is_surveyed = readers.iter().any(|(_, home)| home.is_some());
-        let survey =
-            |bands: Vec<Band>| bands.into_iter().map(|it| self.survey(painting, it)).collect();
         let tasks;
         (round.stage, tasks) = match round.stage {
-            Stage::Unbegun if is_surveyed => (Stage::Probing, survey(painting.probes())),
-            Stage::Probing => (Stage::Surveying, survey(painting.surveys(round.found.iter()))),
+            Stage::Unbegun if is_surveyed && !self.do_surveys_pay => {
+                (Stage::Probing, self.surveys(painting, painting.probes()))
+            }
+            Stage::Unbegun | Stage::Probing if is_surveyed => {
+                let rest = painting.surveys(round.found.iter());
+                self.do_surveys_pay |= !rest.is_empty();
+                (Stage::Surveying, self.surveys(painting, rest))
+            }
             _ => {
                 let number = self.first_pass + 1 + round.passes;
                 let found = std::mem::take(&mut round.found);
@@ -162,6 +169,7 @@ impl Rounds {
                 let tasks = self.scatter(painting, number, &found, readers);
                 // Each number must use up an epoch, so that those of a read that runs again are higher.
                 round.passes += u32::from(!tasks.is_empty());
+                self.has_begun_to_read = true;
                 (Stage::Moving(moves), tasks)
             }
         };
@@ -174,10 +182,13 @@ impl Rounds {
         planned(Task::Clear(self.cell_of(Manifest::default()), clearing))
     }
 
-    fn survey(&self, painting: &Painting, band: Band) -> PlannedTask {
-        let cell = self.cell_of(Manifest::of([vec![band]]));
-        let pages = painting.pages.meeting(cell.range);
-        planned(Task::Survey(cell, painting.grain(), pages))
+    fn surveys(&self, painting: &Painting, bands: Vec<Band>) -> Vec<PlannedTask> {
+        let survey = |band| {
+            let cell = self.cell_of(Manifest::of([vec![band]]));
+            let pages = painting.pages.meeting(cell.range);
+            planned(Task::Survey(cell, painting.grain(), pages))
+        };
+        bands.into_iter().map(survey).collect()
     }
 
     /// The tasks that read `painting` in the pass with this `number`, given what its surveys have `found`.

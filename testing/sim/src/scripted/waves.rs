@@ -94,9 +94,10 @@ async fn slow_nodes_down(world: &World, rng: SharedRng) -> Infallible {
     }
 }
 
-/// Counts them ten times a second, once the call has begun.
+/// Counts them ten times a second, from the end of the first task. Before that the manifest is read, which is
+/// out of all proportion beside tiny stripes.
 async fn count_busy_servers(world: &World, counts: &mut Vec<usize>) -> Infallible {
-    world.triggers.wait_for(Trigger::Step(Step::Opened), 0).await;
+    world.triggers.wait_for(Trigger::Step(Step::TaskDone), 0).await;
     loop {
         counts.push(world.servers().into_iter().filter(|site| world.is_busy(*site)).count());
         world.sleep(SECOND / 10).await;

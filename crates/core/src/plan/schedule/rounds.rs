@@ -55,7 +55,7 @@ impl Schedule {
         self.relist(aggregator);
     }
 
-    /// Takes the next errand, with an aggregator that runs no other, or failing that with any that has room.
+    /// Takes the next errand, with an aggregator that runs no other, or failing that with any that is idle.
     pub(super) fn choose_errand(&mut self, now: Duration) -> Option<(usize, usize)> {
         let errand = *self.rounds.errands.front()?;
         let is_free = |aggregator: &usize| {
@@ -64,8 +64,8 @@ impl Schedule {
         };
         let count = self.aggregators.len();
         let free = (0..count).map(|step| (errand + step) % count).filter(is_free);
-        let with_room = self.candidates.takers.iter().map(|taker| taker.aggregator);
-        let taker = free.chain(with_room).find(|taker| self.may_take(*taker, errand, now))?;
+        let idle = self.candidates.idle.iter().map(|taker| taker.aggregator);
+        let taker = free.chain(idle).find(|taker| self.may_take(*taker, errand, now))?;
         self.rounds.errands.pop_front();
         Some((taker, errand))
     }
