@@ -371,5 +371,5 @@ fn only_a_band_with_very_many_holes_is_left_to_ranges() {
     assert!(suits(&job(16), &image, &cells));
     let plan = plan(&job(16), 16, &image, &cells).unwrap();
     assert_eq!(plan.by_ranges, [cells[0].0]);
-    assert_eq!(plan.paintings[0].bytes, Some(2040 * MIB));
+    assert_eq!(plan.bytes, 2040 * MIB);
 }
