@@ -1025,3 +1025,7 @@ After that reading, more changed, and have had no second reader.
 - The simulator also names a crawling aggregator as the cause if it is the only one, and has crawled for the whole call.
 - `paths/crash_of_ranks_with_two_names_of_a_file_tears_it` expects the new error of an open whose ranks name two files, and its message.
 - `servers/damage_behind_an_unsynced_mark_passes_for_a_tear` may fail by [an older bug](bugs/recovery-succeeds-without-a-damaged-commit.md) that load has shown.
+
+## Beside the work on speed
+
+- `servers/damaged_copy_passes_for_a_torn_one` and `servers/recovery_takes_a_damaged_copy_for_the_newest` give `sheaf recover` the `--without` that it now names. They ask for the same outcome.

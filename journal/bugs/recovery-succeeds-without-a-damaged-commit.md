@@ -1,13 +1,13 @@
-# A recovery can succeed without a commit whose copies are all damaged
+# A recovery could succeed without a commit whose copies were all damaged
 
 **Showed.** On a busy machine, `sheaf recover` rebuilt the catalog from one server's copy, which lacked the last checkpoint. That showed in 2 of 6 runs, and in 1 of 6 with 0.3.0.
 
 **Found by.** The script itself, under load.
 
-**Cause.** Not traced. That server had probably not copied the commit when it was killed, so its copy was old and sound, and the other two were damaged.
+**Cause.** Two of three servers are a quorum, so the third may lack a commit. Its copy was old and sound, and the others were damaged. A recovery asked only for one sound copy, and logged a warning.
 
-**Fix.** None yet. A recovery should refuse while the damaged copies could make a quorum.
+**Fix.** Each server tells how far its lost copy had reached, by its mark. A recovery refuses if those that were beyond the best copy, or cannot tell, could have made a change durable. It names the `--without` that goes on.
 
-**Test.** `servers/damage_behind_an_unsynced_mark_passes_for_a_tear`, which had to hold until now, and is expected to fail sometimes.
+**Test.** `servers/recovery_takes_a_sound_copy_that_lacks_the_commit`, and `servers/damage_behind_an_unsynced_mark_passes_for_a_tear`, which met it by chance.
 
-**Cost.** None.
+**Cost.** Going back to a damaged copy by hand takes one more option.

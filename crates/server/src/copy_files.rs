@@ -62,6 +62,8 @@ pub struct CopyFiles {
     are_created: bool,
     /// Whether the copy that was found may be older than one that these files once had.
     has_lost_changes: bool,
+    /// The generation and the index in the mark that was found, if there was one.
+    pub marked: Option<(u64, u64)>,
     /// The room that is wanted beyond [`capacity`].
     reserve: u64,
     /// How many bytes the server had written or deleted when the reserve was last worked out.
@@ -113,6 +115,8 @@ impl CopyFiles {
             serial: serial.max(mark.serial),
             are_created: !lacks_a_file,
             has_lost_changes: lacks_a_file || is_behind_mark,
+            marked: (mark.serial > 0)
+                .then_some((mark.catalog.history.generation, mark.catalog.history.index)),
             headers: NAMES.map(|name| header_of(disk, name)),
             ..Self::default()
         };

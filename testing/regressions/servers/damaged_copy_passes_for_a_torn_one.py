@@ -60,6 +60,8 @@ with Cluster(4, 0) as cluster:
         before = count()
         cluster.sheaf("up", cluster.dir)
         recovered = cluster.sheaf("recover")
+        if "use `--without" in recovered.stderr:
+            recovered = cluster.sheaf("recover", *recovered.stderr.split("`")[1].split())
     if recovered.returncode != 0:
         verdict(False, f"the recovery failed: {recovered.stderr}")
     time.sleep(15)

@@ -43,5 +43,8 @@ with Cluster(4, 0) as cluster:
             copy.write_bytes(stored)
     cluster.sheaf("up", cluster.dir)
     recovered, out = cluster.sheaf("recover"), SCRATCH / "out"
+    # That copy may lack a change from after the save, which the others had.
+    if "use `--without" in recovered.stderr:
+        recovered = cluster.sheaf("recover", *recovered.stderr.split("`")[1].split())
     exported = cluster.sheaf("export", "saved-later", out)
     verdict(exported.returncode == 0 and out.read_bytes() == image(MiB, 1), f"with one copy put back: {recovered.stdout} {recovered.stderr} {exported.stderr}")
