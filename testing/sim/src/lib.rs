@@ -154,6 +154,10 @@ pub enum Scenario {
     LostServer,
     /// As `LostServer`, where every disk has a long queue.
     LongQueues,
+    /// One node ends a long save long after the others. A lost server or a stalled disk must add little.
+    Tail,
+    /// As `Tail`, with four times the machines.
+    WideTail,
     /// A large save on machines of uneven speed, with at most one routine fault. All must end together.
     Uneven,
     /// As `Uneven`, with four times the bytes: a sixteenth of Cirrus-9.
@@ -432,6 +436,7 @@ pub fn simulate(
             cluster = world::plain_cluster(4, 2, 1, 4096)
         }
         _ if has_long_calls => cluster = scripted::long_calls::cluster(&rng),
+        Scenario::Tail | Scenario::WideTail => cluster = scripted::tail::cluster(scenario),
         Scenario::CutLink => cluster = scripted::cut_link::cluster(),
         Scenario::Crawling => cluster = scripted::crawling::cluster(&rng),
         Scenario::SilentNode => cluster = scripted::silent_node::cluster(&rng),

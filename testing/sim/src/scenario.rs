@@ -143,6 +143,9 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::RollingRestart | Scenario::TimedRoll | Scenario::OneRoll => {
             return rolling_restart::play(world, host, scenario).await;
         }
+        Scenario::Tail | Scenario::WideTail => {
+            return crate::scripted::tail::play(world, scenario).await;
+        }
         Scenario::UnsealedDraft => return crate::scripted::unsealed_draft::play(world, host).await,
         Scenario::SilentNode => {
             return silent_node::play(world, host).await;

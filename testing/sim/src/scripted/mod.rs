@@ -25,6 +25,7 @@ pub mod rolling_restart;
 pub mod room_returns;
 pub mod silent_node;
 pub mod stalled_jobs;
+pub mod tail;
 pub mod too_few;
 pub mod uneven;
 pub mod unsealed_draft;

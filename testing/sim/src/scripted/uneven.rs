@@ -186,7 +186,7 @@ async fn vary(world: &World, site: Site, usual: Duration, rng: SharedRng) -> Inf
 }
 
 /// A first save in which the `ranks` have blocks of `file` in turn.
-fn interleaved(world: &World, file: &File, ranks: u64) -> Plan {
+pub fn interleaved(world: &World, file: &File, ranks: u64) -> Plan {
     let block = file.limit / ranks / BLOCKS;
     let of_rank =
         |rank| (0..BLOCKS).map(move |at| ByteRange::at((at * ranks + rank) * block, block));

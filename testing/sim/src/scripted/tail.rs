@@ -1,0 +1,148 @@
+//! A save of a minute or two, in which one node is three times as slow as the others. A server that is lost, or
+//! a disk that stalls at the seal, must add little to it.
+//!
+//! A stripe stands for 4 MiB, and the speeds are those that journal/where-the-time-goes.md has measured.
+
+use std::convert::Infallible;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use sheaf_core::Cluster;
+use sheaf_net::Step;
+
+use super::run;
+use super::uneven::interleaved;
+use crate::fault_log::Effect;
+use crate::pattern::File;
+use crate::times::{FOR_EVER, SECOND};
+use crate::world::{Condition, Site, Trigger, World, plain_cluster};
+use crate::{Promise, Scenario};
+
+const STRIPE: u64 = 256;
+const STRIPES_OF_A_NODE: u64 = 1920;
+/// 200 MB/s, 240 and 80.
+const SERVER_STRIPE: Duration = Duration::from_millis(21);
+const NODE_STRIPE: Duration = Duration::from_micros(17_500);
+const SLOW_NODE_STRIPE: Duration = Duration::from_micros(52_500);
+const LONG_STALL: Duration = Duration::from_secs(20);
+const SHORT_STALL: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Fault {
+    /// A server loses power for good, a third of the way in.
+    Loss,
+    /// A server is out of reach for a few seconds, while only the slow node still sends.
+    Absence,
+    /// A disk stalls as its seal begins.
+    Stall,
+    /// So do two, and one of those is soon back.
+    TwoStalls,
+    LossAndStall,
+}
+
+/// How many sixteenths of Cirrus-9's machines there are.
+fn sixteenths(scenario: Scenario) -> u16 {
+    if scenario == Scenario::WideTail { 4 } else { 1 }
+}
+
+pub fn cluster(scenario: Scenario) -> Cluster {
+    let mut cluster =
+        plain_cluster(25 * sixteenths(scenario), 16 * sixteenths(scenario), 2, STRIPE);
+    cluster.traits.least_windows_a_segment = 512;
+    cluster
+}
+
+/// Seeds that differ by 15 have the same kind of fault, and the same kind of aggregators.
+pub async fn play(world: &Arc<World>, scenario: Scenario) {
+    use Fault::{Absence, Loss, LossAndStall, Stall, TwoStalls};
+    let fault = [Loss, Absence, Stall, TwoStalls, LossAndStall][(world.rng.seed / 3 % 5) as usize];
+    world.set_latency(Duration::from_micros(300));
+    // Promise 7 does not say how soon such a call succeeds.
+    world.fault_log.add_queue(FOR_EVER);
+    let nodes = 32 * u64::from(sixteenths(scenario));
+    let slow_node = world.rng.within(0..=nodes - 1);
+    world.servers().into_iter().for_each(|site| world.pace(site, SERVER_STRIPE));
+    for node in 0..nodes {
+        let time = if node == slow_node { SLOW_NODE_STRIPE } else { NODE_STRIPE };
+        world.pace(Site::Node { lane: 0, node: node as usize }, time);
+    }
+
+    let healthy = timed_save(world, "healthy", nodes).await;
+    let hit = tokio::select! {
+        biased;
+        hit = timed_save(world, "hit", nodes) => hit,
+        never = inject(world, fault, healthy.transfer) => match never {},
+    };
+    let description = format!("{fault:?} made a save of {healthy:.1?} take {hit:.1?}");
+    tracing::warn!("TIMED: {description}");
+    world.count(format!("timed {fault:?}"));
+    let allowed = match fault {
+        Loss | Absence => SECOND,
+        Stall | TwoStalls | LossAndStall => 10 * SECOND,
+    };
+    if hit.rest > healthy.rest + allowed {
+        world.violate(Promise::Progress, description);
+    }
+}
+
+/// What a save has taken.
+#[derive(Debug)]
+struct Times {
+    transfer: Duration,
+    /// From then until it was durable.
+    rest: Duration,
+}
+
+async fn timed_save(world: &Arc<World>, name: &str, nodes: u64) -> Times {
+    let file = File::dense(name, nodes * STRIPES_OF_A_NODE * STRIPE);
+    let time_until = async |step| {
+        let began = world.now();
+        world.triggers.wait_for(Trigger::Step(step), 0).await;
+        world.now().saturating_sub(began)
+    };
+    let times = async {
+        time_until(Step::Opened).await;
+        Times { transfer: time_until(Step::Written).await, rest: time_until(Step::Confirmed).await }
+    };
+    tokio::join!(biased; times, run(world, interleaved(world, &file, 2 * nodes))).0
+}
+
+/// The fault lasts until this is dropped. Without it, the `transfer` takes so long.
+async fn inject(world: &World, fault: Fault, transfer: Duration) -> Infallible {
+    let mut servers = world.servers();
+    world.rng.shuffle(&mut servers);
+    let cuts = [Condition::Cut(Some(servers[0]), None), Condition::Cut(None, Some(servers[0]))];
+    let mut _loss = None;
+    match fault {
+        Fault::Loss | Fault::LossAndStall => {
+            world.sleep(transfer / 3).await;
+            _loss = Some(world.impose(&[Condition::Down(servers[0]), cuts[0]]));
+            world.switch_off(servers[0]);
+            world.fault_log.add(servers[0], Effect::Impaired, world.now(), FOR_EVER);
+        }
+        Fault::Absence => {
+            world.sleep(transfer * 4 / 5).await;
+            let _cuts = world.impose(&cuts);
+            world.fault_log.add(servers[0], Effect::Impaired, world.now(), SHORT_STALL);
+            world.sleep(SHORT_STALL).await;
+        }
+        Fault::Stall | Fault::TwoStalls => {}
+    }
+    let stalls = match fault {
+        Fault::Loss | Fault::Absence => &[][..],
+        Fault::Stall | Fault::LossAndStall => &[LONG_STALL],
+        Fault::TwoStalls => &[LONG_STALL, SHORT_STALL],
+    };
+    for step in [Step::Written, Step::ServerSealing] {
+        world.triggers.wait_for(Trigger::Step(step), 0).await;
+    }
+    let stall = async |(site, length): (&Site, &Duration)| {
+        let _hung = world.conditions.impose(Condition::Hung(*site, None));
+        world.fault_log.add(*site, Effect::Impaired, world.now(), *length);
+        world.sleep(*length).await;
+    };
+    join_all(servers[1..].iter().zip(stalls).map(stall)).await;
+    pending().await
+}
