@@ -14,7 +14,7 @@ use sheaf_core::image::{Manifest, Root};
 use sheaf_core::numbers::Confirmers;
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{
-    AttemptId, Checkpoint, Epoch, ObjectId, Report, ServerId, SheafError, Status, timeouts,
+    AttemptId, Checkpoint, Epoch, NodeId, ObjectId, Report, ServerId, SheafError, Status, timeouts,
 };
 
 use crate::context::Context;
@@ -85,6 +85,8 @@ pub struct Attempt<'a> {
     pub once_late: BTreeSet<ServerId>,
     /// The servers that the writers of its tasks have found late.
     pub found_late: BTreeSet<ServerId>,
+    /// The nodes that have held up its transfer. What they saved is rebuilt from parity.
+    pub slow_nodes: BTreeSet<NodeId>,
     pub seals: Seals,
     pub report: Report,
     pub retry: RetryPolicy<'a>,
@@ -132,6 +134,7 @@ impl<'a> Attempt<'a> {
             avoided,
             once_late: BTreeSet::new(),
             found_late: BTreeSet::new(),
+            slow_nodes: BTreeSet::new(),
             seals: Seals::default(),
             report,
             retry,

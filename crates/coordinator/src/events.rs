@@ -120,6 +120,11 @@ pub fn late_seal(attempt: AttemptId, parts: usize, servers: &BTreeSet<ServerId>)
     tracing::info!(event = "late_seal", %attempt, parts, ?servers, "rebuilding beside a late sync");
 }
 
+/// A save that still writes has so many `parts` on `servers` that it takes for lost.
+pub fn lost_servers(attempt: AttemptId, parts: usize, servers: &BTreeSet<ServerId>) {
+    tracing::warn!(event = "early_rebuild", %attempt, parts, ?servers, "rebuilding beside the transfer");
+}
+
 /// A `node` has `waited` so long for one write or sync of the file at `path`.
 pub fn late_file(attempt: AttemptId, node: &str, path: &str, waited: Duration) {
     let seconds = waited.as_secs_f64();

@@ -4,7 +4,9 @@ mod assign;
 mod checks;
 mod fencer;
 mod late_files;
+mod losses;
 mod quiet;
+mod tail;
 #[cfg(test)]
 mod tests;
 
@@ -29,6 +31,7 @@ use self::checks::Checks;
 use self::fencer::Fencer;
 use self::late_files::LateFiles;
 use self::quiet::Probes;
+use self::tail::Tail;
 use crate::attempt::Attempt;
 use crate::events;
 use crate::task::PlannedTask;
@@ -45,6 +48,7 @@ struct Dispatch<'d, 'a> {
     checks: Checks,
     late_files: Option<LateFiles>,
     probes: Option<Probes>,
+    tail: Tail<'a>,
     tries: TaskTries,
     /// The tasks that the servers have failed, and that must still be done.
     failed_by_servers: BTreeSet<usize>,
@@ -78,6 +82,7 @@ impl Attempt<'_> {
             checks: Checks::default(),
             late_files: LateFiles::of(self, tasks),
             probes: Probes::of(self),
+            tail: Tail::of(self, tasks),
             attempt: self,
             tasks,
             results: vec![None; tasks.len()],
@@ -89,6 +94,7 @@ impl Attempt<'_> {
             gave_up: None,
             output: BTreeMap::new(),
         };
+        dispatch.spare_slow_nodes();
         let retry = dispatch.attempt.retry.clone();
         let _ticker = retry.ticker();
         // A repair mends what it can, however long the rest takes to fail.
@@ -97,6 +103,7 @@ impl Attempt<'_> {
             true => retry.while_servers_last(dispatch.run()).await,
             false => dispatch.run().await,
         };
+        dispatch.end_tail();
         if result.as_ref().is_err_and(may_pass) {
             retry.refuse(dispatch.last_failed.take());
         }
@@ -106,7 +113,8 @@ impl Attempt<'_> {
     }
 
     /// As [`Self::dispatch`], for the tasks that rebuild what `machine` has `lost`. What one of the `saves`
-    /// wrote is taken from the ranks again, where parity would read a whole group for each stripe.
+    /// wrote is taken from the ranks again, where parity would read a whole group for each stripe. Only a
+    /// slow node is spared that, if parity surely covers the loss.
     pub async fn rebuild(
         &mut self,
         machine: &MakeDurable,
@@ -114,9 +122,13 @@ impl Attempt<'_> {
         saves: &[PlannedTask],
     ) -> Result<Vec<TaskResult>, SheafError> {
         let saves: BTreeMap<_, _> = saves.iter().filter_map(|it| Some((it.cell()?, it))).collect();
+        let servers = BTreeSet::from_iter(lost.iter().map(|(server, _)| *server));
+        let is_covered = servers.len() <= self.policy.parity.into();
         let from_ranks = |task: &Task| {
             let Task::Rebuild(segment, lost, _) = task else { return None };
-            saves.get(&machine.cell_that_wrote(segment)?)?.mending(segment, lost)
+            let save = saves.get(&machine.cell_that_wrote(segment)?)?;
+            let is_slow = save.stats.sole_holder().is_some_and(|it| self.slow_nodes.contains(&it));
+            save.mending(segment, lost).filter(|_| !(is_slow && is_covered))
         };
         let plan = |task| from_ranks(&task).unwrap_or_else(|| PlannedTask::on_servers(task));
         let tasks: Vec<_> = machine.rebuild_tasks(lost).into_iter().map(plan).collect();
@@ -164,6 +176,7 @@ impl Dispatch<'_, '_> {
                 self.withdrawals.insert(grant.epoch, withdrawal);
                 running.push(async move { (grant, answer.await) });
             };
+            self.begin_early_rebuilds();
             let next_check = self.late_files.as_ref().map(|files| files.next_check);
             let wake = self.schedule.next_wake(now).into_iter().chain(next_check);
             let wake = wake.chain(self.probes.as_ref().map(|probes| probes.next_check));
@@ -181,6 +194,7 @@ impl Dispatch<'_, '_> {
                 }
                 Some((grant, answer)) = questions.next() => self.checked(grant, answer),
                 Some((aggregator, answered)) = probes.next() => self.probed(aggregator, answered),
+                news = self.tail.news() => self.take_news(news)?,
                 () = host.sleep(wake) => {}
             }
         }
@@ -268,6 +282,7 @@ impl Dispatch<'_, '_> {
             }
             let (bytes, last) = self.output.entry(grant.aggregator).or_default();
             (*bytes, *last) = (*bytes + done.bytes, now);
+            self.note_for_tail(grant, now);
             self.tries.works(grant.aggregator);
             self.failed_by_servers.remove(&grant.task);
             self.attempt.retry.task_done(grant.task);

@@ -14,6 +14,7 @@ use sheaf_core::durable::{Answers, UnconfirmedParts};
 use sheaf_core::image::{LostParts, Part};
 use sheaf_core::message::server::{Probe, ServerError};
 use sheaf_core::{ServerId, timeouts};
+use sheaf_store::Remote;
 
 use super::cuts::is_back_from_cut;
 use crate::context::Context;
@@ -100,7 +101,8 @@ enum News {
     Answered(usize, UnconfirmedParts),
     /// The connection broke or was refused.
     Away,
-    Back,
+    /// It answers again. If it has not restarted, then its link was closed because its disk had hung.
+    Back { has_restarted: bool },
     /// It has been away for too long.
     Gone,
 }
@@ -198,9 +200,9 @@ impl<'a> Inquiry<'a> {
                 self.findings.away.insert(server);
                 self.answers.given_up(server);
             }
-            News::Back => {
+            News::Back { has_restarted } => {
                 share.fruitless_returns += 1;
-                self.findings.has_seen_restart = true;
+                self.findings.has_seen_restart |= has_restarted;
                 self.answers.found_back(server);
                 self.ask(server);
             }
@@ -212,10 +214,11 @@ impl<'a> Inquiry<'a> {
 async fn until_back(asking: Asking<'_>, server: ServerId) -> News {
     let Asking { context, parity, holds_on, .. } = asking;
     let Context { host, cluster, servers, .. } = context;
+    let has_restarted = !servers.peer(server).is_ok_and(Remote::is_hung);
     loop {
         host.sleep(timeouts::REDIAL_PAUSE).await;
         if servers.ask(server, Probe).await.is_some() {
-            return News::Back;
+            return News::Back { has_restarted };
         }
         // Servers that restart one at a time are never more than parity covers.
         let may_wait = holds_on.load(Relaxed)

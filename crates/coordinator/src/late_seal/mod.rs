@@ -8,6 +8,7 @@ mod inquiry;
 mod returns;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -71,6 +72,22 @@ impl LastLate {
     }
 }
 
+/// Since when the servers that a question still awaits have been late.
+///
+/// If each late answer began the wait anew, one stall of 6 s would give another stalled disk 12 s.
+#[derive(Default)]
+struct LateSince(Option<(Duration, BTreeSet<ServerId>)>);
+
+impl LateSince {
+    fn update(&mut self, answers: &Answers, now: Duration) -> Duration {
+        // A server that has come back has only just been asked.
+        let earlier = self.0.take().filter(|(_, awaited)| answers.awaited().is_subset(awaited));
+        let since = earlier.map_or(now, |(since, _)| since);
+        self.0 = answers.have_most_answered().then(|| (since, answers.awaited().clone()));
+        since
+    }
+}
+
 impl Attempt<'_> {
     /// Gives `ask` each server's share of the sorted `parts`, and gives all that they lack.
     pub async fn ask_each<F: Future<Output = UnconfirmedParts> + Send>(
@@ -89,6 +106,7 @@ impl Attempt<'_> {
             Asking { context, parity, silence: self.silence, question, ask: &ask, holds_on };
         let mut inquiry = Inquiry::begin(asking, parts, round.findings);
         let mut last_late = LastLate::default();
+        let mut late_since = LateSince::default();
         let without = loop {
             let Inquiry { answers, findings, .. } = &inquiry;
             last_late.note(answers, self.policy.parity, context.host.now());
@@ -96,7 +114,8 @@ impl Attempt<'_> {
                 && answers.can_do_without_late(|| self.servers_to_avoid());
             // While others are waited for anyway, a server that is away has time to come back.
             holds_on.store(can_hedge || !answers.awaited().is_empty(), Relaxed);
-            let is_time = can_hedge.then(|| until_hedge(context, answers, findings, began, cost));
+            let usual = began..late_since.update(answers, context.host.now());
+            let is_time = can_hedge.then(|| until_hedge(context, answers, findings, usual, cost));
             let narrow_after = (round.machine.may_hedge() && !can_hedge).then(|| {
                 answers.narrowing_hedge_after(context.host.now().saturating_sub(began), || {
                     self.servers_to_avoid()
@@ -238,12 +257,13 @@ async fn race(
     }
 }
 
-/// Ends when it is time to do without the servers that are late with a question that `began` then.
+/// Ends when it is time to do without the servers that are late with a question. Most answered it in the
+/// `usual` period.
 fn until_hedge<'c>(
     context: &'c Context,
     answers: &Answers,
     findings: &Findings,
-    began: Duration,
+    usual: Range<Duration>,
     cost: HedgeCost,
 ) -> impl Future<Output = ()> + use<'c> {
     let Context { host, cluster, servers, .. } = context;
@@ -260,13 +280,14 @@ fn until_hedge<'c>(
     let is_known = cost.is_from_ranks && answers.awaited().iter().all(was_late);
     let for_answer = match is_known {
         true => answers.hedge_of_known_after(cost),
-        false => answers.hedge_after(host.now().saturating_sub(began), cost),
+        false => answers.hedge_after(usual.end.saturating_sub(usual.start), cost),
     };
+    let left = (usual.end + for_answer).saturating_sub(host.now());
     let awaited = answers.awaited().clone();
     async move {
         host.sleep(for_return.unwrap_or_default()).await;
         if !awaited.is_empty() {
-            host.timeout(for_answer, until_unwell(context, awaited, began, for_answer)).await;
+            host.timeout(left, until_unwell(context, awaited, usual.start, for_answer)).await;
         }
     }
 }

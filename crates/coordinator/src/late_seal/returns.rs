@@ -74,7 +74,12 @@ impl Attempt<'_> {
 
     /// Notes that no manifest will name what has been written under the epochs after `before`.
     pub fn abandon_since(&mut self, before: Epoch) {
-        (before.0 + 1..=self.last_epoch.0).for_each(|it| self.cleanup.note_revoked(Epoch(it)));
+        (before.0 + 1..=self.last_epoch.0).for_each(|it| self.abandon(Epoch(it)));
+    }
+
+    /// Notes that no manifest will name what has been written under `epoch`.
+    pub fn abandon(&mut self, epoch: Epoch) {
+        self.cleanup.note_revoked(epoch);
         self.cleanup.note_waste();
     }
 

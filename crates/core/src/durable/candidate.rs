@@ -69,6 +69,20 @@ pub struct AfterRebuild {
     pub error: Option<SheafError>,
 }
 
+/// The segment that takes the place of `old`, whose rebuild is `done`.
+///
+/// # Errors
+///
+/// If it does not hold the same bytes, which breaks an invariant.
+pub fn copy_of(old: &Segment, done: &Done) -> Result<Arc<Segment>, SheafError> {
+    let is_copy = |new: &Segment| (new.hull, new.bytes) == (old.hull, old.bytes);
+    invariant!(
+        matches!(&done.segments[..], [new] if is_copy(new)),
+        "a rebuilt segment holds the same bytes"
+    );
+    Ok(done.segments[0].clone())
+}
+
 /// Segments, each by the name of the one whose place it takes.
 type Replacements = BTreeMap<ObjectId, Arc<Segment>>;
 
@@ -149,12 +163,7 @@ impl Candidate {
     }
 
     fn accept_copy(&mut self, old: &Arc<Segment>, done: Done) -> Result<Arc<Segment>, SheafError> {
-        let is_copy = |new: &Segment| (new.hull, new.bytes) == (old.hull, old.bytes);
-        invariant!(
-            matches!(&done.segments[..], [new] if is_copy(new)),
-            "a rebuilt segment holds the same bytes"
-        );
-        let new = done.segments[0].clone();
+        let new = copy_of(old, &done)?;
         // What this attempt has saved it can save again, so that is not worth remembering.
         if old.id.attempt != self.attempt || self.sources.contains_key(&old.id) {
             self.sources.insert(new.id, old.clone());

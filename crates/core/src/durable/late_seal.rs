@@ -19,6 +19,8 @@ use crate::{Cluster, ServerId, timeouts};
 
 /// A hedge may take one part in so many of a server's room. The rest is for writes that are needed.
 const ROOM_TO_HEDGE: u64 = 2;
+/// The last one in so many servers to answer is late.
+const LATE_SHARE: usize = 8;
 
 /// What it takes to do without a server, which decides for how long that is waited for first.
 #[derive(Debug, Clone, Copy)]
@@ -186,7 +188,13 @@ impl<'a> Answers<'a> {
             .then(|| Self { awaited, ..self.clone() })
     }
 
-    /// How long to wait for the next answer before hedging, when the question has taken `elapsed` so far.
+    /// Whether so many have answered that the rest are late, and say nothing of how long an answer takes.
+    pub fn have_most_answered(&self) -> bool {
+        let few = (self.bytes.len() / LATE_SHARE).max(self.parity.into());
+        self.awaited.len() + self.away.len() <= few
+    }
+
+    /// How long to wait before hedging, once [most have answered](Self::have_most_answered) in the time `elapsed`.
     pub fn hedge_after(&self, elapsed: Duration, cost: HedgeCost) -> Duration {
         elapsed.max(cost.grace) + self.half_a_rebuild(cost)
     }
@@ -208,7 +216,11 @@ impl<'a> Answers<'a> {
             false => (width * late / all.max(1.0)).min(1.0),
         };
         let for_rebuild = cost.transfer_time.mul_f64(share_of_transfer) / 2;
-        for_rebuild.min(timeouts::longest_hedge_delay(self.cluster))
+        let longest = timeouts::longest_hedge_delay(self.cluster);
+        // Of two late servers, one is often just the last of many, and would double the work.
+        let for_mending =
+            timeouts::longest_delay_of_mending(self.cluster) * self.late().len() as u32;
+        for_rebuild.min(if cost.is_from_ranks { for_mending.min(longest) } else { longest })
     }
 
     /// The parts that the answers so far have named as lacking, and all those of the late servers.
@@ -284,6 +296,14 @@ mod tests {
             let from_ranks = HedgeCost { is_from_ranks: true, ..FROM_PARITY };
             assert_eq!(answers.hedge_after(SECOND, from_ranks), 3 * SECOND / 2);
         });
+    }
+
+    #[test]
+    fn a_long_save_begins_to_mend_from_the_ranks_within_seconds() {
+        let long = HedgeCost { transfer_time: 700 * SECOND, is_from_ranks: true, ..FROM_PARITY };
+        with_late(1, |answers| assert_eq!(answers.hedge_after(SECOND, long), 2 * SECOND));
+        with_late(2, |answers| assert!(answers.have_most_answered()));
+        with_late(3, |answers| assert!(!answers.have_most_answered()));
     }
 
     #[test]

@@ -25,6 +25,7 @@
 //! 4. A rebuilt segment holds the same bytes as the segment that it replaces.
 //! 5. Only a repair commits with a part that is lacking, and never with one that it wrote itself.
 
+mod absences;
 mod boots;
 mod candidate;
 mod late_seal;
@@ -34,9 +35,10 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use self::absences::Absences;
 pub use self::boots::{BootsOfPart, MIXED_BOOTS};
 use self::candidate::Candidate;
-pub use self::candidate::{Notes, Origin, SavedCell};
+pub use self::candidate::{Notes, Origin, SavedCell, copy_of};
 pub use self::late_seal::{Answers, HedgeCost};
 use self::servers::ServerStates;
 use crate::image::{LostParts, Manifest, Part, Root, Segment};

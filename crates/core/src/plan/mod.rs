@@ -16,11 +16,13 @@ mod domains;
 pub mod gather;
 mod locality;
 mod schedule;
+mod senders;
 mod sketch;
 mod unreachable;
 
 pub(crate) use self::schedule::COMPARABLE_SIZES;
 pub use self::schedule::{Grant, Schedule};
+pub use self::senders::Senders;
 pub use cells::{cut, divide, whole_stripes};
 pub(crate) use census::Counts;
 pub use census::{CellStats, Census, Holding, NodeSet};

@@ -130,6 +130,27 @@ pub fn turn_wait(cluster: &Cluster) -> Duration {
 /// rebuilt elsewhere. Healthy syncs differ by less.
 pub const LATE_SEAL_GRACE: Duration = Duration::from_millis(200);
 
+/// However long a save is, a late server gets no more than this for the sake of a rebuild from the ranks. That
+/// delays no answer, and all other machines are idle meanwhile.
+pub fn longest_delay_of_mending(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 4
+}
+
+/// How often a long save probes the servers while it writes.
+pub fn loss_probe(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 2
+}
+
+/// A server that fails those probes for this long is rebuilt while the save still writes. A restart is over sooner.
+pub fn lost_server(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) * 2
+}
+
+/// A node counts as slow only if it ends a save at least this long after the median one.
+pub fn slow_node(cluster: &Cluster) -> Duration {
+    suspect_after(cluster)
+}
+
 /// How often a coordinator probes a separate aggregator that has a task. Two such times without an answer
 /// only start races.
 pub fn aggregator_probe(cluster: &Cluster) -> Duration {

@@ -312,7 +312,8 @@ impl Remote {
         self.hung_disk().or_else(|| self.peer.last_error())
     }
 
-    fn is_hung(&self) -> bool {
+    /// Whether its disk is to be worked around.
+    pub fn is_hung(&self) -> bool {
         self.stalls.lock().is_hung(self.id, self.host.now())
     }
 

@@ -203,11 +203,22 @@ impl Schedule {
         self.last_epoch
     }
 
+    /// An epoch for work that the caller grants by itself.
+    pub fn take_epoch(&mut self) -> Epoch {
+        self.last_epoch.0 += 1;
+        self.last_epoch
+    }
+
+    /// The trusted aggregators that run nothing, and could take a task.
+    pub fn idle(&self) -> impl Iterator<Item = usize> {
+        let trusted = self.candidates.idle.iter().filter(|taker| taker.recent_failures == 0);
+        trusted.map(|taker| taker.aggregator)
+    }
+
     /// The next grant to make. Call it until there is none, after every event.
     pub fn grant(&mut self, now: Duration) -> Option<Grant> {
         let (aggregator, task) = self.choose(now)?;
-        self.last_epoch.0 += 1;
-        let grant = Grant { epoch: self.last_epoch, task, aggregator, since: now };
+        let grant = Grant { epoch: self.take_epoch(), task, aggregator, since: now };
         let unreachable = &mut self.aggregators[aggregator].unreachable;
         if unreachable.any(|node| (self.needs)(task, node)) {
             unreachable.trial = Some(grant.epoch);
@@ -494,9 +505,15 @@ impl Schedule {
     /// Gives an aggregator no task for a while, and then one at a time until it has finished one.
     pub fn back_off(&mut self, aggregator: usize, now: Duration) {
         let state = &mut self.aggregators[aggregator];
-        state.rests_until = now + rest_after(state.recent_failures);
+        let until = now + rest_after(state.recent_failures);
         state.recent_failures += 1;
-        self.rests.insert((state.rests_until, aggregator));
+        self.rest(aggregator, until);
+    }
+
+    /// Gives an aggregator no task `until` then. Others take those in its queue that are not pinned.
+    pub fn rest(&mut self, aggregator: usize, until: Duration) {
+        self.aggregators[aggregator].rests_until = until;
+        self.rests.insert((until, aggregator));
         self.relist(aggregator);
     }
 
