@@ -1,7 +1,7 @@
-//! A save of a minute or two, in which one node is three times as slow as the others. A server that is lost, or
+//! A save of a minute, in which one node is five times as slow as the others. A server that is lost, or
 //! a disk that stalls at the seal, must add little to it.
 //!
-//! A stripe stands for 4 MiB, and the speeds are those that journal/where-the-time-goes.md has measured.
+//! A stripe stands for 2 MiB, and the nodes have the speeds that journal/where-the-time-goes.md has measured.
 
 use std::convert::Infallible;
 use std::future::pending;
@@ -20,12 +20,14 @@ use crate::times::{FOR_EVER, SECOND};
 use crate::world::{Condition, Site, Trigger, World, plain_cluster};
 use crate::{Promise, Scenario};
 
-const STRIPE: u64 = 256;
+const STRIPE: u64 = 2048;
 const STRIPES_OF_A_NODE: u64 = 1920;
-/// 200 MB/s, 240 and 80.
+/// 100 MB/s, 400 and 80.
 const SERVER_STRIPE: Duration = Duration::from_millis(21);
-const NODE_STRIPE: Duration = Duration::from_micros(17_500);
-const SLOW_NODE_STRIPE: Duration = Duration::from_micros(52_500);
+const NODE_STRIPE: Duration = Duration::from_micros(5250);
+const SLOW_NODE_STRIPE: Duration = Duration::from_micros(26_250);
+/// About how long the slow node takes.
+const TRANSFER: Duration = Duration::from_secs(55);
 const LONG_STALL: Duration = Duration::from_secs(20);
 const SHORT_STALL: Duration = Duration::from_secs(3);
 
@@ -42,14 +44,14 @@ enum Fault {
     LossAndStall,
 }
 
-/// How many sixteenths of Cirrus-9's machines there are.
-fn sixteenths(scenario: Scenario) -> u16 {
+/// How many times 25 servers, 16 nodes and 8 aggregators there are.
+fn scale(scenario: Scenario) -> u16 {
     if scenario == Scenario::WideTail { 4 } else { 1 }
 }
 
 pub fn cluster(scenario: Scenario) -> Cluster {
     let mut cluster =
-        plain_cluster(25 * sixteenths(scenario), 16 * sixteenths(scenario), 2, STRIPE);
+        plain_cluster(25 * scale(scenario), 8 * scale(scenario), 2, STRIPE);
     cluster.traits.least_windows_a_segment = 512;
     cluster
 }
@@ -61,7 +63,7 @@ pub async fn play(world: &Arc<World>, scenario: Scenario) {
     world.set_latency(Duration::from_micros(300));
     // Promise 7 does not say how soon such a call succeeds.
     world.fault_log.add_queue(FOR_EVER);
-    let nodes = 32 * u64::from(sixteenths(scenario));
+    let nodes = 16 * u64::from(scale(scenario));
     let slow_node = world.rng.within(0..=nodes - 1);
     world.servers().into_iter().for_each(|site| world.pace(site, SERVER_STRIPE));
     for node in 0..nodes {
@@ -69,20 +71,19 @@ pub async fn play(world: &Arc<World>, scenario: Scenario) {
         world.pace(Site::Node { lane: 0, node: node as usize }, time);
     }
 
-    let healthy = timed_save(world, "healthy", nodes).await;
     let hit = tokio::select! {
         biased;
-        hit = timed_save(world, "hit", nodes) => hit,
-        never = inject(world, fault, healthy.transfer) => match never {},
+        hit = timed_save(world, nodes) => hit,
+        never = inject(world, fault) => match never {},
     };
-    let description = format!("{fault:?} made a save of {healthy:.1?} take {hit:.1?}");
+    let description = format!("{fault:?}: {hit:.1?}");
     tracing::warn!("TIMED: {description}");
     world.count(format!("timed {fault:?}"));
     let allowed = match fault {
         Loss | Absence => SECOND,
         Stall | TwoStalls | LossAndStall => 10 * SECOND,
     };
-    if hit.rest > healthy.rest + allowed {
+    if hit.rest > allowed || hit.transfer > 2 * TRANSFER {
         world.violate(Promise::Progress, description);
     }
 }
@@ -95,8 +96,8 @@ struct Times {
     rest: Duration,
 }
 
-async fn timed_save(world: &Arc<World>, name: &str, nodes: u64) -> Times {
-    let file = File::dense(name, nodes * STRIPES_OF_A_NODE * STRIPE);
+async fn timed_save(world: &Arc<World>, nodes: u64) -> Times {
+    let file = File::dense("climate", nodes * STRIPES_OF_A_NODE * STRIPE);
     let time_until = async |step| {
         let began = world.now();
         world.triggers.wait_for(Trigger::Step(step), 0).await;
@@ -109,21 +110,21 @@ async fn timed_save(world: &Arc<World>, name: &str, nodes: u64) -> Times {
     tokio::join!(biased; times, run(world, interleaved(world, &file, 2 * nodes))).0
 }
 
-/// The fault lasts until this is dropped. Without it, the `transfer` takes so long.
-async fn inject(world: &World, fault: Fault, transfer: Duration) -> Infallible {
+/// The fault lasts until this is dropped.
+async fn inject(world: &World, fault: Fault) -> Infallible {
     let mut servers = world.servers();
     world.rng.shuffle(&mut servers);
     let cuts = [Condition::Cut(Some(servers[0]), None), Condition::Cut(None, Some(servers[0]))];
     let mut _loss = None;
     match fault {
         Fault::Loss | Fault::LossAndStall => {
-            world.sleep(transfer / 3).await;
+            world.sleep(TRANSFER / 3).await;
             _loss = Some(world.impose(&[Condition::Down(servers[0]), cuts[0]]));
             world.switch_off(servers[0]);
             world.fault_log.add(servers[0], Effect::Impaired, world.now(), FOR_EVER);
         }
         Fault::Absence => {
-            world.sleep(transfer * 4 / 5).await;
+            world.sleep(TRANSFER * 4 / 5).await;
             let _cuts = world.impose(&cuts);
             world.fault_log.add(servers[0], Effect::Impaired, world.now(), SHORT_STALL);
             world.sleep(SHORT_STALL).await;
