@@ -51,6 +51,7 @@ pub struct Tail<'a> {
 /// A segment that has a part on a lost server, and the task that wrote it.
 pub struct Degraded {
     task: usize,
+    sender: Option<NodeId>,
     segment: Arc<Segment>,
 }
 
@@ -98,16 +99,10 @@ impl<'a> Tail<'a> {
 
     /// The next segment for `aggregator`, which is one of the `idle` ones. It keeps to those that it wrote, whose
     /// nodes it knows. Once only slow nodes are left, it also takes those of aggregators that are busy with them.
-    fn next_for(
-        &mut self,
-        aggregator: usize,
-        idle: &BTreeSet<usize>,
-        tasks: &[PlannedTask],
-    ) -> Option<Degraded> {
+    fn next_for(&mut self, aggregator: usize, idle: &BTreeSet<usize>) -> Option<Degraded> {
         let has_slow_nodes = !self.senders.slow().is_empty();
         let may_begin = |it: &Degraded| {
-            has_slow_nodes
-                || !sender_of(&tasks[it.task]).is_some_and(|node| self.senders.is_sending(node))
+            has_slow_nodes || !it.sender.is_some_and(|node| self.senders.is_sending(node))
         };
         let busy = || self.queues.keys().copied().find(|writer| !idle.contains(writer));
         let writer = match self.queues.contains_key(&aggregator) {
@@ -180,6 +175,7 @@ impl Dispatch<'_, '_> {
         self.find_slow_nodes(self.attempt.context.host.now());
         self.tail.queues.clear();
         if servers.is_empty() {
+            self.tail.lost.clear();
             return;
         }
         let mut queues = BTreeMap::<_, Vec<_>>::new();
@@ -191,7 +187,8 @@ impl Dispatch<'_, '_> {
                 if !lost.is_empty() {
                     parts += lost.len();
                     bytes = lost.into_iter().fold(bytes, u64::saturating_add);
-                    let degraded = Degraded { task, segment: segment.clone() };
+                    let sender = sender_of(&self.tasks[task]);
+                    let degraded = Degraded { task, sender, segment: segment.clone() };
                     queues.entry(writer).or_default().push(degraded);
                 }
             }
@@ -228,7 +225,7 @@ impl Dispatch<'_, '_> {
         let idle = BTreeSet::from_iter(self.schedule.idle().filter(|it| !is_on_sender(it)));
         for &aggregator in &idle {
             while self.tail.has_room(aggregator)
-                && let Some(degraded) = self.tail.next_for(aggregator, &idle, self.tasks)
+                && let Some(degraded) = self.tail.next_for(aggregator, &idle)
             {
                 self.begin_rebuild(aggregator, degraded);
             }
@@ -239,7 +236,7 @@ impl Dispatch<'_, '_> {
         let (save, segment) = (&self.tasks[old.task], &old.segment);
         let lost = parts_on(segment, &self.tail.lost).map(|part| (part.server, part.object));
         let lost = LostParts::from_iter(lost);
-        let is_slow = sender_of(save).is_some_and(|node| self.tail.senders.slow().contains(&node));
+        let is_slow = old.sender.is_some_and(|node| self.tail.senders.slow().contains(&node));
         let task = match save.mending(segment, &lost).filter(|_| !is_slow) {
             Some(from_ranks) => from_ranks.task,
             None => Arc::new(Task::Rebuild(segment.clone(), lost, None)),
@@ -274,7 +271,9 @@ impl Dispatch<'_, '_> {
 
     /// Withdraws the early rebuilds that are still running.
     pub(super) fn end_tail(&mut self) {
-        let Tail { running, senders, .. } = std::mem::take(&mut self.tail);
+        let Tail { running, senders, lost, .. } = std::mem::take(&mut self.tail);
+        // The manifest is then written elsewhere.
+        lost.into_iter().for_each(|server| self.attempt.context.servers.note_late(server));
         running.into_values().flatten().for_each(|epoch| self.attempt.abandon(epoch));
         self.attempt.slow_nodes.extend(senders.slow());
     }

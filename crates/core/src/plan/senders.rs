@@ -9,8 +9,8 @@ use crate::NodeId;
 
 /// Slow nodes have at most one part in so many of the bytes. To do without more would load all the others.
 const SLOW_SHARE: u64 = 8;
-/// A node is slow once it has taken one part in so many longer than the median one.
-const SLOW_LAG: u32 = 4;
+/// A slow node has taken at least one part in so many longer than the median one.
+const SLOW_LAG: u32 = 10;
 
 #[derive(Debug, Default)]
 struct Sender {
@@ -56,12 +56,16 @@ impl Senders {
 
     /// Looks for slow nodes, when the save has taken `elapsed`. None is slow by less than `least_lag`.
     pub fn find_slow(&mut self, elapsed: Duration, least_lag: Duration) {
-        let is_late = |usual: Duration| elapsed >= usual + least_lag.max(usual / SLOW_LAG);
-        if self.slow.is_empty() && self.usual_end.is_some_and(is_late) {
-            let bytes = self.sending.values().map(|it| it.bytes).fold(0, u64::saturating_add);
-            if bytes <= self.bytes / SLOW_SHARE {
-                self.slow.extend(self.sending.keys());
-            }
+        let Some(usual) = self.usual_end.filter(|_| self.slow.is_empty()) else { return };
+        let lag = elapsed.saturating_sub(usual);
+        if lag < least_lag.max(usual / SLOW_LAG) {
+            return;
+        }
+        let bytes = self.sending.values().map(|it| it.bytes).fold(0, u64::saturating_add);
+        // To do without them may mean to read all that they have written, which must cost far less than their lag.
+        let time_to_read = usual.mul_f64(bytes as f64 / self.bytes.max(1) as f64);
+        if bytes <= self.bytes / SLOW_SHARE && 2 * time_to_read <= lag {
+            self.slow.extend(self.sending.keys());
         }
     }
 
@@ -93,9 +97,11 @@ mod tests {
 
     #[test]
     fn nodes_are_slow_only_if_they_are_far_behind_and_have_few_of_the_bytes() {
+        assert_eq!(slow_at(43, 1, 1), 0);
+        assert_eq!(slow_at(45, 1, 10), 1);
         assert_eq!(slow_at(49, 2, 10), 0);
         assert_eq!(slow_at(50, 2, 10), 2);
-        assert_eq!(slow_at(50, 3, 10), 0);
-        assert_eq!(slow_at(50, 1, 100), 0);
+        assert_eq!(slow_at(90, 3, 10), 0);
+        assert_eq!(slow_at(90, 1, 100), 0);
     }
 }

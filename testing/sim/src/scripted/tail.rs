@@ -37,6 +37,8 @@ enum Fault {
     Loss,
     /// A server is out of reach for a few seconds, while only the slow node still sends.
     Absence,
+    /// A server is out of reach for so long that it is taken for lost, and then comes back.
+    Return,
     /// A disk stalls as its seal begins.
     Stall,
     /// So do two, and one of those is soon back.
@@ -50,16 +52,16 @@ fn scale(scenario: Scenario) -> u16 {
 }
 
 pub fn cluster(scenario: Scenario) -> Cluster {
-    let mut cluster =
-        plain_cluster(25 * scale(scenario), 8 * scale(scenario), 2, STRIPE);
+    let mut cluster = plain_cluster(25 * scale(scenario), 8 * scale(scenario), 2, STRIPE);
     cluster.traits.least_windows_a_segment = 512;
     cluster
 }
 
-/// Seeds that differ by 15 have the same kind of fault, and the same kind of aggregators.
+/// Seeds that differ by 18 have the same kind of fault, and the same kind of aggregators.
 pub async fn play(world: &Arc<World>, scenario: Scenario) {
-    use Fault::{Absence, Loss, LossAndStall, Stall, TwoStalls};
-    let fault = [Loss, Absence, Stall, TwoStalls, LossAndStall][(world.rng.seed / 3 % 5) as usize];
+    use Fault::{Absence, Loss, LossAndStall, Return, Stall, TwoStalls};
+    let faults = [Loss, Absence, Stall, TwoStalls, LossAndStall, Return];
+    let fault = faults[(world.rng.seed / 3 % 6) as usize];
     world.set_latency(Duration::from_micros(300));
     // Promise 7 does not say how soon such a call succeeds.
     world.fault_log.add_queue(FOR_EVER);
@@ -71,19 +73,21 @@ pub async fn play(world: &Arc<World>, scenario: Scenario) {
         world.pace(Site::Node { lane: 0, node: node as usize }, time);
     }
 
-    let hit = tokio::select! {
+    let times = tokio::select! {
         biased;
-        hit = timed_save(world, nodes) => hit,
+        times = timed_save(world, nodes) => times,
         never = inject(world, fault) => match never {},
     };
-    let description = format!("{fault:?}: {hit:.1?}");
+    let description = format!("{fault:?}: {times:.1?}");
     tracing::warn!("TIMED: {description}");
     world.count(format!("timed {fault:?}"));
     let allowed = match fault {
-        Loss | Absence => SECOND,
-        Stall | TwoStalls | LossAndStall => 10 * SECOND,
+        Loss | Absence | Return => 3 * SECOND / 2,
+        Stall | LossAndStall => 10 * SECOND,
+        TwoStalls => 14 * SECOND,
     };
-    if hit.rest > allowed || hit.transfer > 2 * TRANSFER {
+    let is_needless = fault == Absence && world.has_counted("rebuilt");
+    if times.rest > allowed || times.transfer > 3 * TRANSFER / 2 || is_needless {
         world.violate(Promise::Progress, description);
     }
 }
@@ -123,16 +127,17 @@ async fn inject(world: &World, fault: Fault) -> Infallible {
             world.switch_off(servers[0]);
             world.fault_log.add(servers[0], Effect::Impaired, world.now(), FOR_EVER);
         }
-        Fault::Absence => {
-            world.sleep(TRANSFER * 4 / 5).await;
+        Fault::Absence | Fault::Return => {
+            let length = if fault == Fault::Absence { SHORT_STALL } else { LONG_STALL };
+            world.sleep((TRANSFER * 4 / 5).saturating_sub(length)).await;
             let _cuts = world.impose(&cuts);
-            world.fault_log.add(servers[0], Effect::Impaired, world.now(), SHORT_STALL);
-            world.sleep(SHORT_STALL).await;
+            world.fault_log.add(servers[0], Effect::Impaired, world.now(), length);
+            world.sleep(length).await;
         }
         Fault::Stall | Fault::TwoStalls => {}
     }
     let stalls = match fault {
-        Fault::Loss | Fault::Absence => &[][..],
+        Fault::Loss | Fault::Absence | Fault::Return => &[][..],
         Fault::Stall | Fault::LossAndStall => &[LONG_STALL],
         Fault::TwoStalls => &[LONG_STALL, SHORT_STALL],
     };

@@ -181,6 +181,10 @@ impl World {
         self.record.lock().reached.insert(what.into());
     }
 
+    pub fn has_counted(&self, what: &str) -> bool {
+        self.record.lock().reached.contains(what)
+    }
+
     /// Imposes `conditions` until the result is dropped. Frames that have arrived are kept.
     pub fn impose(&self, conditions: &[Condition]) -> Vec<conditions::Imposed<'_>> {
         self.receive_what_has_arrived();
