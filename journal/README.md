@@ -85,6 +85,7 @@ Older entries use words that the code has since dropped:
 | [rolling-restart](rolling-restart.md) | A restart costs only what that server had not sealed, which the ranks give again |
 | [stuck-targets](stuck-targets.md) | A file whose call is late is given up, and keeps no memory |
 | [late-servers](late-servers.md) | A stripe is hedged sooner when one failure domain alone is awaited |
+| [save-tail](save-tail.md) | A lost server is rebuilt while slow nodes still send, and from parity for those nodes |
 | [full-disk](full-disk.md) | Servers and the catalog reserve room, so that a full disk refuses saves and nothing else |
 | [isolating-jobs](isolating-jobs.md) | A job that has stopped gives an aggregator's memory back to those that need it |
 | [sharing-a-disk](sharing-a-disk.md) | Attempts take turns at a disk, so small saves pass a large call |
