@@ -220,7 +220,7 @@ fn eight_rounds() -> Rounds {
     let layer = |serial, bytes| vec![sheaf_core::band::Band::whole(segment(serial, all, bytes))];
     let image = Manifest::of([layer(1, MIB), layer(0, all.len())]);
     let stats = CellStats { bytes: 8 * MIB, pieces: 200_000, ..CellStats::default() };
-    let cell = |number| (ByteRange::at(number * 8 * MIB, 8 * MIB), stats.clone());
+    let cell = |number: u64| (ByteRange::at(number * 8 * MIB, 8 * MIB), stats.clone());
     let cells = Vec::from_iter((0..8).map(cell));
     Rounds::of(sheaf_core::scatter::plan(&cluster, 1, &image, &cells).unwrap(), 1, 10)
 }

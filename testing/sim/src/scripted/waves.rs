@@ -28,6 +28,7 @@ const SLOW_NODES: usize = 2;
 const SLOW_SPELL: Duration = Duration::from_secs(20);
 /// The servers are nearly still while under one in so many is busy.
 const STILL_SERVERS: usize = 4;
+const MOST_STILL: f64 = 0.2;
 
 pub fn cluster() -> Cluster {
     let mut cluster = plain_cluster(25, NODES as u16 / 2, 2, STRIPE);
@@ -66,7 +67,8 @@ pub async fn play(world: &Arc<World>) {
     );
     tracing::warn!("TIMED: {description}");
     world.count("timed");
-    if still > 1.0 {
+    // Most of what is left is the tail of a node that has been slow.
+    if still > MOST_STILL {
         world.violate(Promise::Progress, description);
     }
 }
