@@ -75,6 +75,7 @@ Older entries use words that the code has since dropped:
 | [never-back-in-time](never-back-in-time.md) | A partial save refuses an older base, the newest checkpoint needs a quorum, and recoveries are ordered |
 | [checksums-under-encryption](checksums-under-encryption.md) | Bulk data has its sender's checksum on every hop between machines, and the old key `encrypt` is ignored |
 | [refusing](refusing.md) | A call has one clock for lack of servers, and only progress stops it |
+| [long-tasks](long-tasks.md) | A task waits for a node, outlives its link, and comes back in instalments if it is lost all the same |
 | [refusal-clock](refusal-clock.md) | A call is refused once it has lacked what it needs for a set time. It replaces that clock |
 | [one-deadline](one-deadline.md) | Every sign of a lack counts towards one deadline, which bounds the sum of all waits |
 | [hung-disks](hung-disks.md) | A server times its own disk, and counts as paused while that hangs |

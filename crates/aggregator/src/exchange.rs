@@ -118,7 +118,7 @@ impl Walker {
         mut buffer: Buffer,
     ) -> Result<Buffer, AggregatorError> {
         let node = self.holders[source];
-        let mut redials = self.nodes.redials(self.patience);
+        let mut redials = self.patience.redials();
         while let Err(error) = self.try_pull(node, &share, &mut buffer).await {
             redials.wait_or_fail(error).await?;
             if !buffer.rejoin() {
@@ -189,7 +189,7 @@ impl Walker {
         let node = self.holders[source];
         let given = share.bytes();
         let deliver = || self.nodes.ask(node, Deliver(share.clone()), vec![bytes.clone()]);
-        self.nodes.patiently(self.patience, deliver).await?;
+        self.patience.repeat(deliver).await?;
         self.count(node, given, 0);
         Ok(())
     }

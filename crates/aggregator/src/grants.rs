@@ -1,4 +1,4 @@
-//! Letting the tasks of a leader's aggregator outlive the links on which they came.
+//! Letting tasks outlive the links on which they came.
 //!
 //! One task may be minutes of a node's work, which a reset or a short pause must not throw away.
 //!
@@ -6,6 +6,8 @@
 //! - A task stops at once if its request is withdrawn.
 //! - If its link breaks instead, it stops when its [patience](RunTask::patience) or its call has ended, unless
 //!   the request has come again by then.
+//! - Outside a leader nothing tells when a call has ended. There a task waits only briefly for a coordinator that
+//!   has hung up, which dials again at once unless its job has ended.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -30,7 +32,8 @@ type Answer = Result<Done, AggregatorError>;
 
 pub struct Grants {
     host: Host,
-    leader: Arc<dyn LocalNode>,
+    /// The leader in this process, if there is one.
+    leader: Option<Arc<dyn LocalNode>>,
     state: Mutex<State>,
 }
 
@@ -57,7 +60,7 @@ struct Waiter {
 }
 
 impl Grants {
-    pub fn new(host: &Host, leader: Arc<dyn LocalNode>) -> Arc<Self> {
+    pub fn new(host: &Host, leader: Option<Arc<dyn LocalNode>>) -> Arc<Self> {
         Arc::new(Self { host: host.clone(), leader, state: Mutex::default() })
     }
 
@@ -67,12 +70,15 @@ impl Grants {
         asked: Incoming<RunTask>,
         run: impl FnOnce(Incoming<RunTask>) -> F,
     ) -> Answer {
-        let RunTask { attempt, epoch, patience, .. } = asked.request;
+        let RunTask { attempt, epoch, patience, must_have_begun, .. } = asked.request;
+        if patience.is_zero() {
+            return run(asked).await;
+        }
         let key = (attempt, epoch);
         let link = asked.link.clone();
         let task = {
             let mut state = self.state.lock();
-            if state.begin(key) {
+            if state.begin(key) && !must_have_begun {
                 let task = self.host.task(run(asked)).shared();
                 state.running.insert(key, Running { task, waiting: 0, requests: 0 });
             }
@@ -93,7 +99,8 @@ impl Grants {
             |state: &State| state.running.get(&key).is_some_and(|it| it.requests == requests);
         // Counted in ticks, so that a pause of this process does not use the time up.
         let mut waited = Duration::ZERO;
-        while waited < patience && self.leader.crew(key.0).is_ok() && is_left(&self.state.lock()) {
+        let is_in_call = || self.leader.as_ref().is_none_or(|leader| leader.crew(key.0).is_ok());
+        while waited < patience && is_in_call() && is_left(&self.state.lock()) {
             self.host.sleep(timeouts::NEIGHBOUR_TICK).await;
             waited += timeouts::NEIGHBOUR_TICK;
         }
@@ -140,7 +147,9 @@ impl Drop for Waiter {
             state.running.remove(&self.key);
         } else if waiting == 0 {
             drop(state);
-            let wait = self.grants.clone().stop_unless_resumed(self.key, requests, self.patience);
+            let may_have_ended = self.grants.leader.is_none() && self.link.was_hung_up();
+            let patience = if may_have_ended { timeouts::HUNG_UP_GRANT } else { self.patience };
+            let wait = self.grants.clone().stop_unless_resumed(self.key, requests, patience);
             self.grants.host.spawn(wait.boxed());
         }
     }

@@ -57,8 +57,7 @@ struct Hosted {
     /// Which writer it is of how many, unless that depends on the run.
     writer: Option<(usize, usize)>,
     meter: Meter,
-    /// Present in a leader.
-    grants: Option<Arc<Grants>>,
+    grants: Arc<Grants>,
     /// The aggregator, and when it last looked at the cluster file.
     started: Mutex<Option<(Arc<Aggregator>, Duration)>>,
     /// The node's memory that it holds while it has large tasks, if it shares that with others.
@@ -97,7 +96,7 @@ impl Hosted {
         writer: Option<(usize, usize)>,
     ) -> Service {
         let (meter, (started, reservation)) = (Meter::new(host), Default::default());
-        let grants = home.local.as_ref().map(|(_, leader)| Grants::new(host, leader.clone()));
+        let grants = Grants::new(host, home.local.as_ref().map(|(_, leader)| leader.clone()));
         let hosted = Self {
             host: host.clone(),
             cluster,
@@ -151,10 +150,7 @@ impl Hosted {
         self: Arc<Self>,
         incoming: Incoming<RunTask>,
     ) -> Result<Done, AggregatorError> {
-        match self.grants.clone().filter(|_| !incoming.request.patience.is_zero()) {
-            Some(grants) => grants.answer(incoming, |incoming| self.run_task(incoming)).await,
-            None => self.run_task(incoming).await,
-        }
+        self.grants.clone().answer(incoming, |incoming| self.run_task(incoming)).await
     }
 
     async fn run_task(

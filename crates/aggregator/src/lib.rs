@@ -21,6 +21,7 @@ mod memory;
 mod meter;
 mod nodes;
 mod overhead;
+mod patience;
 mod pipeline;
 mod post;
 mod resources;

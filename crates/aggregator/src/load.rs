@@ -43,6 +43,7 @@ async fn load_window(
     let home_share = walker.home_share(&window);
     let buffer = walker.buffer_for(&window, home_share.as_ref())?.holding(room);
     let buffer = fetch(&walker, &window.extents, buffer).await?;
+    walker.counter.note_move();
     walker.resources.host.step(Step::WindowFilled).await;
     walker.give(&window, home_share, buffer.freeze()).await
 }

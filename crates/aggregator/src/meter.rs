@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sheaf_core::message::aggregator::{RunTask, Task};
+use sheaf_core::message::aggregator::{GrantStatus, RunTask, Task};
 use sheaf_core::message::watch::{Activity, AttemptActivity, MAX_ATTEMPTS, TaskKind, Totals};
 use sheaf_core::{AttemptId, Epoch};
 use sheaf_net::Host;
@@ -28,8 +28,16 @@ struct Counts {
     totals: [Totals; 3],
     /// Each attempt's entry, and the moment up to which its busy time has been counted.
     attempts: BTreeMap<Key, (AttemptActivity, Duration)>,
-    /// When each running grant last moved any bytes, if it has.
-    last_moves: BTreeMap<(AttemptId, Epoch), Option<Duration>>,
+    moves: BTreeMap<(AttemptId, Epoch), Moves>,
+}
+
+/// How a running grant is getting on.
+#[derive(Default)]
+struct Moves {
+    /// When it last moved any bytes, if it has.
+    last: Option<Duration>,
+    /// See [`ByteCounter::progress`].
+    progress: Arc<AtomicU64>,
 }
 
 /// One task's counts. Its windows may outlive it by a moment, so they only hold a [`ByteCounter`].
@@ -70,21 +78,28 @@ impl Meter {
             entry.goal = request.goal;
         });
         let grant = (request.attempt, request.epoch);
-        self.counts.lock().last_moves.insert(grant, None);
+        let moves = Moves::default();
+        let progress = moves.progress.clone();
+        self.counts.lock().moves.insert(grant, moves);
         let counter = ByteCounter {
             grant,
             meter: self.clone(),
             key,
             bytes: Arc::new(Mutex::new(Some(0))),
-            progress: Arc::default(),
+            progress,
         };
         MeteredTask { counter, succeeded: None }
     }
 
-    /// If this grant is running: how long ago it last moved any bytes, if it has.
-    pub fn last_move(&self, attempt: AttemptId, epoch: Epoch) -> Option<Option<Duration>> {
-        let moved_at = *self.counts.lock().last_moves.get(&(attempt, epoch))?;
-        Some(moved_at.map(|at| self.host.now().saturating_sub(at)))
+    /// How this grant is getting on, if it is running. The meter knows of no files.
+    pub fn status(&self, attempt: AttemptId, epoch: Epoch) -> Option<GrantStatus> {
+        let counts = self.counts.lock();
+        let Moves { last, progress } = counts.moves.get(&(attempt, epoch))?;
+        Some(GrantStatus {
+            last_move: last.map(|at| self.host.now().saturating_sub(at)),
+            bytes: progress.load(Ordering::Relaxed),
+            late_file: None,
+        })
     }
 
     pub fn activity(&self) -> Activity {
@@ -143,7 +158,12 @@ impl ByteCounter {
     /// Notes that some of the task's bytes have got further.
     pub fn note_move(&self) {
         let now = self.meter.host.now();
-        self.meter.counts.lock().last_moves.entry(self.grant).and_modify(|at| *at = Some(now));
+        self.meter.counts.lock().moves.entry(self.grant).and_modify(|it| it.last = Some(now));
+    }
+
+    /// Whether any of the task's bytes have got anywhere.
+    pub fn has_moved(&self) -> bool {
+        self.meter.counts.lock().moves.get(&self.grant).is_some_and(|it| it.last.is_some())
     }
 
     pub fn count(&self, bytes: u64) {
@@ -170,7 +190,7 @@ impl MeteredTask {
 
 impl Drop for MeteredTask {
     fn drop(&mut self) {
-        self.counter.meter.counts.lock().last_moves.remove(&self.counter.grant);
+        self.counter.meter.counts.lock().moves.remove(&self.counter.grant);
         let bytes = self.counter.bytes.lock().take().unwrap_or_default();
         self.counter.meter.update(self.counter.key, |totals, entry| {
             totals.running -= 1;

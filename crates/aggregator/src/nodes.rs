@@ -57,26 +57,6 @@ struct Connection {
     _charge: Charge,
 }
 
-/// The tries of one request to a node.
-pub struct Redials<'a> {
-    host: &'a Host,
-    patience: Duration,
-    first_failure: Option<Duration>,
-}
-
-impl Redials<'_> {
-    /// Waits until the next try is due, or gives `error` back if there is to be none.
-    pub async fn wait_or_fail(&mut self, error: AggregatorError) -> Result<(), AggregatorError> {
-        let now = self.host.now();
-        let waited = now.saturating_sub(*self.first_failure.get_or_insert(now));
-        if !matches!(error, AggregatorError::Unreachable(..)) || waited >= self.patience {
-            return Err(error);
-        }
-        self.host.sleep(timeouts::REDIAL_PAUSE).await;
-        Ok(())
-    }
-}
-
 /// The error for a node that has sent more or fewer bytes than were asked for.
 pub fn wrong_length(node: NodeId) -> AggregatorError {
     AggregatorError::Node(format!("node {node} sent other bytes than it had listed"))
@@ -187,26 +167,6 @@ impl Nodes {
         };
         let pings = self.stalls.suspects_among(nodes).into_iter().map(ping);
         few_at_a_time(pings, |node| self.stalls.clear_suspect(node)).await
-    }
-
-    /// Has `ask` repeated while its node cannot be reached, for up to `patience` after the first failure.
-    pub async fn patiently<T, F: Future<Output = Result<T, AggregatorError>>>(
-        &self,
-        patience: Duration,
-        ask: impl Fn() -> F,
-    ) -> Result<T, AggregatorError> {
-        let mut redials = self.redials(patience);
-        loop {
-            match ask().await {
-                Err(error) => redials.wait_or_fail(error).await?,
-                answer => return answer,
-            }
-        }
-    }
-
-    /// The tries of one request, for a caller that cannot use [`Self::patiently`].
-    pub fn redials(&self, patience: Duration) -> Redials<'_> {
-        Redials { host: &self.host, patience, first_failure: None }
     }
 
     /// Closes the link to `node`, which frees a parcel that is stuck half sent.

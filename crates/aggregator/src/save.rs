@@ -72,17 +72,10 @@ pub async fn save(
     let pulls = Budget::new(if has_one_other_node { half } else { usize::MAX });
     let feed =
         CellFeed { walker: walker.clone(), walk: walker.walk(Overlaps::Refuse), pulls, used: 0 };
-    let mut done = saving.run(feed).await?;
-    add(&mut done, walker.done());
+    let written = saving.run(feed).await?;
+    let mut done = walker.done();
+    done.append(written);
     Ok(done)
-}
-
-/// Adds what one `part` of a task has done to `all` that it has.
-pub fn add(all: &mut Done, part: Done) {
-    all.segments.extend(part.segments);
-    all.sealed.extend(part.sealed);
-    all.bytes += part.bytes;
-    all.traffic += part.traffic;
 }
 
 /// Merges the nodes' lists as a save would, which fails if any pieces overlap.

@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sheaf_core::{AttemptId, Cluster, NodeId, timeouts};
+use sheaf_core::{AttemptId, Cluster, NodeId, RunId, timeouts};
 use sheaf_net::{Host, Watched};
 use tokio::sync::Notify;
 
@@ -47,6 +47,8 @@ struct State {
     suspects: BTreeSet<NodeId>,
     /// Tasks that have memory, or are waiting for it.
     tasks: usize,
+    /// The run that they are for.
+    run: Option<RunId>,
     /// Preemptions since a task last succeeded.
     preemptions: u32,
 }
@@ -69,14 +71,23 @@ impl StallDetector {
         *slowest = (*slowest * 7 / 8).max(time).min(suspect_after / HEADROOM);
     }
 
-    pub fn count_task(&self) -> TaskGuard<'_> {
-        self.state.lock().tasks += 1;
+    pub fn count_task(&self, run: RunId) -> TaskGuard<'_> {
+        let mut state = self.state.lock();
+        state.tasks += 1;
+        state.run = Some(run);
         TaskGuard(self)
     }
 
     /// Whether the run has tasks that hold memory, or are waiting for it.
     pub fn wants_memory(&self) -> bool {
         self.state.lock().tasks > 0
+    }
+
+    /// Whether it [wants memory](Self::wants_memory) and is not `run`. A run whose coordinator has dialled
+    /// again has a detector for each link.
+    pub fn competes_with(&self, run: RunId) -> bool {
+        let state = self.state.lock();
+        state.tasks > 0 && state.run != Some(run)
     }
 
     pub fn suspect(&self, node: NodeId) {

@@ -4,10 +4,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use sheaf_core::memory::MemoryPlan;
+use sheaf_core::message::aggregator::RunTask;
 use sheaf_core::{AggregatorId, Cluster, SheafError, Status, timeouts};
-use sheaf_net::{Address, Host, Router};
+use sheaf_net::{Address, Host, Incoming, Router};
 
 use crate::aggregator::Aggregator;
+use crate::grants::Grants;
 use crate::local::HomeNode;
 use crate::memory::MemoryBudgets;
 use crate::meter::Meter;
@@ -75,9 +77,13 @@ fn start(
     let writer = (position, cluster.aggregators.len());
     let resources = Resources::new(host, cluster.clone(), writer, memory);
     let aggregator = Arc::new(Aggregator::new(resources, home, Meter::new(host)));
+    let grants = Grants::new(host, None);
+    let run_task = move |aggregator: Arc<Aggregator>, asked: Incoming<RunTask>| {
+        grants.clone().answer(asked, |asked| aggregator.on_run_task(asked))
+    };
     let service = Router::new(aggregator.clone())
         .on(Aggregator::introduce)
-        .on(Aggregator::on_run_task)
+        .on(run_task)
         .on(Aggregator::check_grant)
         .on(Aggregator::probe)
         .identifying(host)

@@ -25,7 +25,7 @@ use crate::local::LocalNode;
 use crate::meter::ByteCounter;
 use crate::nodes::Nodes;
 use crate::resources::Resources;
-use crate::save::{add, save};
+use crate::save::save;
 use crate::strand_clock::{OnClock, StrandClock};
 use crate::walker::Walker;
 
@@ -101,7 +101,7 @@ impl<'a> StrandedTask<'a> {
         let has_none = |rank| self.strands.iter().all(|(other, _)| *other != rank);
         let (mut done, rest) =
             try_join(sum(ranks.collect()), self.in_windows(has_none, walker)).await?;
-        add(&mut done, rest);
+        done.append(rest);
         done.segments.sort_by_key(|segment| segment.hull);
         Ok(done)
     }
@@ -258,7 +258,7 @@ async fn sum<E>(
 ) -> Result<Done, E> {
     let mut all = Done::default();
     while let Some(part) = parts.try_next().await? {
-        add(&mut all, part);
+        all.append(part);
     }
     Ok(all)
 }

@@ -4,13 +4,13 @@
 //! gives out a window only once there is room for it, which is what holds back a fast task.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use sheaf_core::extents::Extents;
 use sheaf_core::listing::NodeLists;
 use sheaf_core::message::aggregator::{AggregatorError, Cell, Done, RunTask, Task};
 use sheaf_core::message::job::Listing;
+use sheaf_core::plan::Allowance;
 use sheaf_core::table::Overlaps;
 use sheaf_core::window::{Limits, Next, Walk, Window};
 use sheaf_core::{AttemptId, ByteRange, NodeId};
@@ -19,6 +19,7 @@ use sheaf_store::{Image, SegmentReader};
 
 use crate::meter::ByteCounter;
 use crate::nodes::Nodes;
+use crate::patience::Patience;
 use crate::pipeline::few_at_a_time;
 use crate::resources::Resources;
 
@@ -37,8 +38,9 @@ pub struct Walker {
     pub range: ByteRange,
     is_load: bool,
     parity: u8,
-    /// See [`RunTask::patience_with_nodes`].
-    pub patience: Duration,
+    pub patience: Patience,
+    /// A window's place is its offset in the file.
+    allowance: Mutex<Allowance>,
     done: Mutex<Done>,
     pub counter: ByteCounter,
 }
@@ -57,8 +59,9 @@ impl Walker {
         reader: Arc<dyn SegmentReader>,
         nodes: &Arc<Nodes>,
         holders: Vec<NodeId>,
-        counter: ByteCounter,
+        patience: Patience,
     ) -> Self {
+        let start = request.instalment.from.max(cell.range.start).min(cell.range.end);
         let index_stripes = resources.memory.plan.index_stripes;
         Self {
             resources: resources.clone(),
@@ -68,12 +71,13 @@ impl Walker {
             holders,
             nodes: nodes.clone(),
             only: None,
-            range: cell.range,
+            range: ByteRange::new(start, cell.range.end),
             is_load: matches!(*request.task, Task::Load(_)),
             parity: request.parity,
-            patience: request.patience_with_nodes(),
+            allowance: Allowance::of(request.instalment).into(),
             done: Mutex::default(),
-            counter,
+            counter: patience.counter.clone(),
+            patience,
         }
     }
 
@@ -106,12 +110,15 @@ impl Walker {
         Ok(Some((window, room)))
     }
 
-    /// Where the bytes of the next window are.
+    /// Where the bytes of the next window are, unless the cell or the instalment has ended.
     pub async fn next_layout(&self, walk: &mut Walk) -> Result<Option<Window>, AggregatorError> {
-        loop {
+        while self.allowance.lock().rest.is_none() {
             match walk.step()? {
-                Next::Done => return Ok(None),
-                Next::Window(window) => return Ok(Some(window)),
+                Next::Done => break,
+                Next::Window(window) => {
+                    let (place, bytes) = (window.extents.hull().start, window.extents.bytes());
+                    return Ok(self.allowance.lock().takes(place, bytes).then_some(window));
+                }
                 Next::List { sources, limit } => {
                     let list = |(source, range)| self.list(source, range, limit);
                     few_at_a_time(sources.into_iter().map(list), |(source, page)| match page {
@@ -123,6 +130,7 @@ impl Walker {
                 }
             }
         }
+        Ok(None)
     }
 
     /// The memory for a window, for its description, and for its parity.
@@ -149,7 +157,7 @@ impl Walker {
         }
         let room = &self.resources.memory.listings;
         let list = || self.nodes.list(node, self.attempt, (range, limit), room);
-        let (listing, sent) = self.nodes.patiently(self.patience, list).await?;
+        let (listing, sent) = self.patience.repeat(list).await?;
         self.count(node, 0, sent);
         Ok((source, Page::Node(listing)))
     }
@@ -168,6 +176,7 @@ impl Walker {
     pub fn done(&self) -> Done {
         let mut done = self.done.lock().clone();
         done.traffic.storage += self.image.reader.traffic();
+        done.rest = self.allowance.lock().rest;
         done
     }
 }

@@ -3,7 +3,7 @@
 //! The root of a large job reaches most of them through [deputies](crate::deputy). Once that has failed for
 //! an aggregator, the root dials it itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -16,23 +16,24 @@ use sheaf_core::codec::encode;
 use sheaf_core::message::Request;
 use sheaf_core::message::aggregator::{
     AggregatorError, Appoint, CheckGrant, CheckMembersGrant, Done, GrantStatus, Introduce,
-    IntroduceMember, NotPassedOn, PassOn, RunTask,
+    IntroduceMember, NodeWait, NotPassedOn, PassOn, RunTask,
 };
 use sheaf_core::message::job::Node;
 use sheaf_core::message::watch::ProbeAggregator;
 use sheaf_core::scatter::{Groups, straight_peers};
-use sheaf_core::{AggregatorId, NodeId, timeouts};
+use sheaf_core::{AggregatorId, AttemptId, Epoch, NodeId, timeouts};
 use sheaf_net::{Budget, Host, Link, LinkError, Peer};
 use tokio::sync::Mutex;
 
 use crate::context::Context;
+use crate::retry::RetryPolicy;
 
 /// The most bytes of introductions that are being sent at once. Each is a copy of the list of nodes,
 /// and for 6,250 nodes and half as many aggregators all of them together would be 600 MB.
 const MAX_INTRODUCTION_BYTES: usize = 8 << 20;
 /// The root has deputies if its job has this many times more nodes than a node has straight peers.
 const NODES_PER_PEER: usize = 4;
-/// A task fails after so many broken links, since it may be what breaks them.
+/// A task fails after so many links that broke soon, since it may be what breaks them.
 const MOST_RESUMPTIONS: usize = 16;
 
 type TaskAnswer = Result<Done, AggregatorError>;
@@ -66,6 +67,10 @@ pub struct AggregatorPool {
 
 pub struct AggregatorLink {
     host: Host,
+    /// See [`timeouts::sound_task_link`].
+    sound_after: Duration,
+    /// The grants that it has yet to answer, the oldest first.
+    unanswered: parking_lot::Mutex<BTreeSet<(Duration, AttemptId, Epoch)>>,
     id: AggregatorId,
     pub peer: Peer,
     /// The node of the run that the aggregator is on, if it is on one.
@@ -83,6 +88,8 @@ impl AggregatorLink {
     fn new(context: &Context, id: AggregatorId, address: &str, home: Option<NodeId>) -> Self {
         Self {
             host: context.host.clone(),
+            sound_after: timeouts::sound_task_link(&context.cluster),
+            unanswered: Default::default(),
             id,
             peer: Peer::new(&context.host, address, timeouts::link_silence(&context.cluster)),
             home,
@@ -91,6 +98,27 @@ impl AggregatorLink {
             has_lost_deputy: AtomicBool::new(false),
             is_quiet: AtomicBool::new(false),
         }
+    }
+
+    fn count_grant(&self, request: &RunTask) -> Unanswered<'_> {
+        let key = (self.host.now(), request.attempt, request.epoch);
+        self.unanswered.lock().insert(key);
+        Unanswered(self, key)
+    }
+
+    /// Whether any of its grants has run for long. If one of them fails for a broken link, all are revoked.
+    fn has_work_to_lose(&self) -> bool {
+        let oldest = self.unanswered.lock().first().map(|(since, ..)| *since);
+        oldest.is_some_and(|since| self.host.now() >= since + self.sound_after)
+    }
+}
+
+/// Counts a grant as unanswered until it is dropped.
+struct Unanswered<'a>(&'a AggregatorLink, (Duration, AttemptId, Epoch));
+
+impl Drop for Unanswered<'_> {
+    fn drop(&mut self) {
+        self.0.unanswered.lock().remove(&self.1);
     }
 }
 
@@ -213,33 +241,52 @@ impl AggregatorPool {
     }
 
     /// Has the aggregator at `index` run a task. Dropping the future withdraws the task.
-    pub async fn run_task(&self, index: usize, request: RunTask) -> Result<Done, AggregatorError> {
+    pub async fn run_task(
+        &self,
+        index: usize,
+        request: RunTask,
+        retry: RetryPolicy<'_>,
+    ) -> TaskAnswer {
         if let Some(leaders) = self.leaders.as_ref().filter(|_| request.task.uses_pages()) {
             // A leader that was missed could otherwise keep no page, however often the task is tried.
             leaders.introduce_rest().await;
         }
         let aggregator = &self.aggregators[index];
+        let _unanswered = aggregator.count_grant(&request);
         let was_up = aggregator.peer.last_error().is_none();
         let answer = match self.pass_on(index, &request).await {
             Some(answer) => answer,
             None => self.send_task(index, &request, None).await,
         };
-        let patience = match answer {
+        let error = match answer {
             // Without patience, a grant that may be running must not be sent again: both would write under one epoch.
-            Err(AggregatorError::NotAnswered(..)) => request.patience,
-            Err(AggregatorError::NotSent(..)) if was_up => request.patience_with_nodes(),
-            _ => Duration::ZERO,
+            Err(error) if !request.patience.is_zero() => error,
+            answer => return answer,
         };
-        match answer {
-            Err(error) if !patience.is_zero() => self.resume(aggregator, &request, error).await,
-            answer => answer,
+        let is_separate = self.leaders.is_some();
+        match error {
+            AggregatorError::NotAnswered(..) if is_separate && aggregator.has_work_to_lose() => {
+                // The call can do without this aggregator, so it is waited for only if the fault may be here.
+                let may_be_cut_off =
+                    |why: &LinkError| matches!(why, LinkError::Silent(_)) && retry.is_unsettled();
+                let request = RunTask { must_have_begun: true, ..request };
+                self.resume(aggregator, &request, error, may_be_cut_off).await
+            }
+            _ if is_separate => Err(error),
+            AggregatorError::NotAnswered(..) => {
+                self.resume(aggregator, &request, error, |_| true).await
+            }
+            AggregatorError::NotSent(..) if was_up && request.node_wait == NodeWait::Always => {
+                self.resume(aggregator, &request, error, |_| true).await
+            }
+            _ => Err(error),
         }
     }
 
     /// See [`RunTask::patience`]. A node may be away for a whole `silence`, and the call cannot end without it.
     pub fn patience(&self, silence: Duration) -> Duration {
-        let is_in_job = self.leaders.is_none() && !self.introduction().0.is_empty();
-        if is_in_job { timeouts::job_link_silence(silence) } else { Duration::ZERO }
+        let has_nodes = !self.introduction().0.is_empty();
+        if has_nodes { timeouts::job_link_silence(silence) } else { Duration::ZERO }
     }
 
     /// Sends a task through the deputy of the aggregator at `index`. Gives `None` if it has not been sent.
@@ -273,24 +320,28 @@ impl AggregatorPool {
         reply.await.map_err(|why| AggregatorError::NotAnswered(aggregator.id, why.to_string()))?
     }
 
-    /// Asks again for the answer to a task whose link has failed with `error`.
+    /// Asks again for the answer to a task whose link has failed with `error`. A dial that fails is repeated
+    /// if its error `may_pass`.
     async fn resume(
         &self,
         aggregator: &AggregatorLink,
         request: &RunTask,
         mut error: AggregatorError,
+        may_pass: impl Fn(&LinkError) -> bool,
     ) -> TaskAnswer {
         let host = &aggregator.host;
-        for _ in 0..MOST_RESUMPTIONS {
+        let mut soon_broken = 0;
+        while soon_broken < MOST_RESUMPTIONS {
             let reconnect = async {
                 loop {
                     match self.introduced_link(aggregator).await {
-                        Ok(link) => return link,
-                        Err(_) => host.sleep(timeouts::REDIAL_PAUSE).await,
+                        Err(why) if may_pass(&why) => host.sleep(timeouts::REDIAL_PAUSE).await,
+                        link => return link,
                     }
                 }
             };
-            let Some(link) = host.timeout(request.patience, reconnect).await else { break };
+            let Some(Ok(link)) = host.timeout(request.patience, reconnect).await else { break };
+            let sent = host.now();
             match link.call(request).await {
                 Ok(answer) => return answer,
                 Err(why) => {
@@ -300,6 +351,7 @@ impl AggregatorPool {
                     }
                 }
             }
+            soon_broken += usize::from(host.now() < sent + aggregator.sound_after);
         }
         Err(error)
     }

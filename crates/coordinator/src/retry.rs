@@ -208,6 +208,16 @@ impl<'a> RetryPolicy<'a> {
         self.state().clock.is_any_task_failing()
     }
 
+    /// See [`RefusalClock::is_failing`].
+    pub fn is_task_failing(&self, task: usize) -> bool {
+        self.state().clock.is_failing(Work::Task(task))
+    }
+
+    /// See [`RefusalClock::is_unsettled`].
+    pub fn is_unsettled(&self) -> bool {
+        self.state().clock.is_unsettled()
+    }
+
     /// See [`RefusalClock::moved`].
     pub fn task_moved(&self, ago: Duration) {
         self.state().clock.moved(ago);

@@ -16,12 +16,14 @@
 //! But servers that it had seen to be out for longer than a cut may last stay out, whatever follows.
 
 mod deadline;
+mod headway;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use self::deadline::Deadline;
 pub use self::deadline::Sign;
+pub use self::headway::Headway;
 use crate::plan::Grant;
 use crate::{Cluster, SheafError, Status, timeouts};
 
@@ -188,7 +190,7 @@ impl RefusalClock {
         }
     }
 
-    /// Takes note that a long task was moving bytes so long `ago`. The time until then did not go into failing.
+    /// Takes note that a long task was making [`Headway`] so long `ago`. The time until then did not go into failing.
     pub fn moved(&mut self, ago: Duration) {
         self.since_progress = self.since_progress.min(ago);
         // Any try moves bytes before it finds the store full.
@@ -345,6 +347,16 @@ impl RefusalClock {
     /// Whether some task has failed, and is still undone.
     pub fn is_any_task_failing(&self) -> bool {
         self.failing.keys().any(|work| matches!(work, Work::Task(_)))
+    }
+
+    /// Whether `work` has failed, and is still undone.
+    pub fn is_failing(&self, work: Work) -> bool {
+        self.failing.contains_key(&work)
+    }
+
+    /// Whether the coordinator has lately been paused or out of touch.
+    pub fn is_unsettled(&self) -> bool {
+        !self.unsettled_for.is_zero()
     }
 
     /// Whether servers are short, or some work has failed and is still undone.

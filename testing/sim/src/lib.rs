@@ -136,6 +136,8 @@ pub enum Scenario {
     TimedLongCalls,
     /// As `LongCalls`, where the disks have no room for indexes and trailers beyond what the guide asks for.
     TightLongCalls,
+    /// Tasks of tens of seconds, among resets, short pauses or restarts of aggregators that never cease.
+    LongTasks,
     /// Jobs and drafts under faults, on a cluster with groups of 16+2.
     Wide,
     /// As `Jobs`, where ranks have so many bytes that they write and read them in strands.
@@ -440,6 +442,7 @@ pub fn simulate(
         _ if has_long_calls => cluster = scripted::long_calls::cluster(&rng),
         Scenario::Tail | Scenario::WideTail => cluster = scripted::tail::cluster(scenario),
         Scenario::CutLink => cluster = scripted::cut_link::cluster(),
+        Scenario::LongTasks => cluster = scripted::long_tasks::cluster(&rng),
         Scenario::Crawling => cluster = scripted::crawling::cluster(&rng),
         Scenario::SilentNode => cluster = scripted::silent_node::cluster(&rng),
         Scenario::Waves => cluster = scripted::waves::cluster(),
@@ -463,7 +466,11 @@ pub fn simulate(
     world.has_large_shares.store(has_large_shares, Relaxed);
     let has_many_nodes = matches!(
         scenario,
-        Scenario::Regrid | Scenario::FolderRegrid | Scenario::SeparateRegrid | Scenario::CutLink
+        Scenario::Regrid
+            | Scenario::FolderRegrid
+            | Scenario::SeparateRegrid
+            | Scenario::CutLink
+            | Scenario::LongTasks
     );
     world.has_many_nodes.store(has_many_nodes, Relaxed);
     let logger = |level| {

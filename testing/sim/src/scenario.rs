@@ -182,6 +182,7 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::LongCalls | Scenario::TimedLongCalls | Scenario::TightLongCalls => {
             return crate::scripted::long_calls::play(world, scenario).await;
         }
+        Scenario::LongTasks => return crate::scripted::long_tasks::play(world).await,
         Scenario::Crawling => return crawling::play(world).await,
         Scenario::Closes => return crate::closes::play(world, host, false).await,
         Scenario::RemovedCloses => return crate::closes::play(world, host, true).await,

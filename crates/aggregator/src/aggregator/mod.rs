@@ -11,7 +11,7 @@ use sheaf_core::message::aggregator::{
     AggregatorError, CheckGrant, Done, GrantStatus, Introduce, RunTask, Task,
 };
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
-use sheaf_core::{NodeId, SheafError, Status, timeouts};
+use sheaf_core::{NodeId, RunId, SheafError, Status, timeouts};
 use sheaf_net::{Incoming, Link, Step};
 use sheaf_store::OthersWait;
 
@@ -19,6 +19,7 @@ use self::rebuild::{FromRanks, rebuild};
 use crate::local::HomeNode;
 use crate::meter::{ByteCounter, Meter};
 use crate::nodes::Nodes;
+use crate::patience::Patience;
 use crate::post::Post;
 use crate::resources::Resources;
 use crate::scatter::Scattering;
@@ -138,13 +139,17 @@ impl Aggregator {
         // A leader's letters find a way round a node that it cannot reach itself.
         let goes_round = self.home.post.is_some() && request.task.uses_pages();
         let needed = if goes_round { &[] } else { &holders[..] };
-        let (_counted, turn) = self.admit(request, nodes, needed, &counter).await?;
+        let Resources { host, cluster, .. } = &*self.resources;
+        let others_wait = self.others_wait(request.attempt.run);
+        let patience = Patience::new(host, cluster, request, &counter, others_wait.clone());
+        let (_counted, turn) = self.admit(request, nodes, needed, &patience).await?;
         self.make_room_for_links();
         let is_confined = nodes.stalls.is_confined(request.attempt);
         let resources = Arc::new(self.resources.for_run(request.attempt.run, is_confined));
         let task = async {
             let walker = |cell| {
-                let reader = self.resources.reader(request, self.others_have_tasks(nodes));
+                let reader =
+                    self.resources.reader(request, self.others_have_tasks(request.attempt.run));
                 Walker::new(
                     &resources,
                     request,
@@ -152,10 +157,10 @@ impl Aggregator {
                     reader,
                     nodes,
                     holders.clone(),
-                    counter.clone(),
+                    patience.clone(),
                 )
             };
-            let scattering = || self.scattering(&resources, request, nodes, &counter);
+            let scattering = || self.scattering(&resources, request, nodes, &patience);
             if let Some(task) = StrandedTask::of(&resources, request, nodes, &counter) {
                 return task.run(&walker).await;
             }
@@ -178,15 +183,13 @@ impl Aggregator {
                 Task::Clear(_, clearing) => scattering().clear(&holders, clearing).await,
                 Task::Rebuild(segment, lost, cell) => {
                     let ranks = cell.as_ref().map(|cell| FromRanks::new(walker(cell)));
-                    let reader = resources.server_reader(request, self.others_have_tasks(nodes));
+                    let reader = resources
+                        .server_reader(request, self.others_have_tasks(request.attempt.run));
                     rebuild(&resources, request, (segment, lost), &reader, ranks, &counter).await
                 }
             }
         };
-        let Resources { host, cluster, .. } = &*self.resources;
-        let others_have_tasks = self.others_have_tasks(nodes);
-        let others_wait = || self.resources.memory.is_exhausted() && others_have_tasks();
-        let preempted = nodes.stalls.until_preempted(host, cluster, others_wait);
+        let preempted = nodes.stalls.until_preempted(host, cluster, &*others_wait);
         let crowds_out_another = || resources.memory.crowds_out_another();
         let confined =
             nodes.stalls.until_confined(host, cluster, request.attempt, crowds_out_another);
@@ -208,10 +211,10 @@ impl Aggregator {
         request: &RunTask,
         nodes: &'a Nodes,
         holders: &[NodeId],
-        counter: &ByteCounter,
+        patience: &Patience,
     ) -> Result<(TaskGuard<'a>, Turn), AggregatorError> {
         let is_first_of_run = !nodes.stalls.wants_memory();
-        let mut admitted = pin!(self.wait_for_turn(request, nodes, holders, counter));
+        let mut admitted = pin!(self.wait_for_turn(request, nodes, holders, patience));
         if let Some(admitted) = admitted.as_mut().now_or_never() {
             return admitted;
         }
@@ -226,33 +229,36 @@ impl Aggregator {
         request: &RunTask,
         nodes: &'a Nodes,
         holders: &[NodeId],
-        counter: &ByteCounter,
+        patience: &Patience,
     ) -> Result<(TaskGuard<'a>, Turn), AggregatorError> {
         let Resources { host, cluster, memory, .. } = &*self.resources;
-        let patience = timeouts::turn_wait(cluster);
+        let turn_wait = timeouts::turn_wait(cluster);
         let task = Applicant {
             attempt: request.attempt,
             is_small: request.goal <= cluster.group_bytes(),
-            moved: counter.clone(),
-            least_pace: Pace { bytes: LEAST_STRIPES * cluster.stripe, time: patience },
+            moved: patience.counter.clone(),
+            least_pace: Pace { bytes: LEAST_STRIPES * cluster.stripe, time: turn_wait },
         };
         loop {
-            nodes.patiently(request.patience_with_nodes(), || nodes.ping_suspects(holders)).await?;
-            let counted = nodes.stalls.count_task();
-            let turn = memory.tasks.take(host, task.clone(), patience).await;
+            patience.repeat(|| nodes.ping_suspects(holders)).await?;
+            let counted = nodes.stalls.count_task(request.attempt.run);
+            let turn = memory.tasks.take(host, task.clone(), turn_wait).await;
             if nodes.stalls.suspects_among(holders).is_empty() {
                 return Ok((counted, turn));
             }
         }
     }
 
-    /// Says whether a run other than that of `nodes` has memory, or wants some.
-    fn others_have_tasks(&self, nodes: &Arc<Nodes>) -> OthersWait {
+    /// Says whether any but this `run` has memory, or wants some.
+    fn others_have_tasks(&self, run: RunId) -> OthersWait {
         let runs = self.runs.clone();
-        let own = nodes.clone();
-        let is_waiting =
-            move |other: &Arc<Nodes>| !Arc::ptr_eq(other, &own) && other.stalls.wants_memory();
-        Arc::new(move || runs.lock().iter().any(|(_, other)| is_waiting(other)))
+        Arc::new(move || runs.lock().iter().any(|(_, other)| other.stalls.competes_with(run)))
+    }
+
+    /// Says whether any but this `run` is short of memory.
+    fn others_wait(&self, run: RunId) -> OthersWait {
+        let (resources, others_have_tasks) = (self.resources.clone(), self.others_have_tasks(run));
+        Arc::new(move || resources.memory.is_exhausted() && others_have_tasks())
     }
 
     /// The nodes of the run whose coordinator is at the other end of `link`.
@@ -267,24 +273,25 @@ impl Aggregator {
         resources: &Arc<Resources>,
         request: &RunTask,
         nodes: &Arc<Nodes>,
-        counter: &ByteCounter,
+        patience: &Patience,
     ) -> Arc<Scattering> {
         let outside = || Post::outside(&resources.host, &resources.cluster, nodes.clone());
         Arc::new(Scattering {
             resources: resources.clone(),
             post: self.home.post.clone().unwrap_or_else(outside),
-            reader: self.resources.reader(request, self.others_have_tasks(nodes)),
+            reader: self.resources.reader(request, self.others_have_tasks(request.attempt.run)),
             attempt: request.attempt,
             nodes: nodes.clone(),
-            patience: request.patience_with_nodes(),
-            counter: counter.clone(),
+            instalment: request.instalment,
+            patience: patience.clone(),
+            counter: patience.counter.clone(),
             done: Mutex::default(),
         })
     }
 
     pub async fn check_grant(self: Arc<Self>, asked: Incoming<CheckGrant>) -> Option<GrantStatus> {
-        let last_move = self.meter.last_move(asked.request.attempt, asked.request.epoch)?;
-        Some(GrantStatus { last_move, late_file: self.resources.late_file(&asked.request) })
+        let status = self.meter.status(asked.request.attempt, asked.request.epoch)?;
+        Some(GrantStatus { late_file: self.resources.late_file(&asked.request), ..status })
     }
 
     pub async fn probe(self: Arc<Self>, _: Incoming<ProbeAggregator>) -> Activity {

@@ -9,7 +9,7 @@ use sheaf_core::band::Band;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Blob, Group, Index, Manifest, Segment, Stripe};
 use sheaf_core::memory::MemoryPlan;
-use sheaf_core::message::aggregator::Cell;
+use sheaf_core::message::aggregator::{Cell, NodeWait};
 use sheaf_core::message::job::{List, ListVersion, Listed, Listing, Node, Stale};
 use sheaf_core::message::share::{Deliver, NotMoved, Pull, Share};
 use sheaf_core::message::watch::TaskKind;
@@ -37,6 +37,8 @@ enum Leader {
     Crawls,
     /// As slow to answer, but it lists 64 MiB at a time.
     Strides,
+    /// It lists the first 64 MiB so, and breaks its link whenever it is asked for more.
+    Falters,
     /// Its one rank has every byte, and takes parcels one at a time, so many milliseconds apart.
     Takes(u64),
     Paused,
@@ -48,7 +50,11 @@ impl Leader {
     async fn list(self: Arc<Self>, incoming: Incoming<List>) -> Result<Listed, Stale> {
         let (start, end) = match *self {
             Self::Lists(start, end) => (start, end),
-            Self::Crawls | Self::Strides => {
+            Self::Falters if incoming.request.range.start > 0 => {
+                incoming.link.close();
+                pending().await
+            }
+            Self::Crawls | Self::Strides | Self::Falters => {
                 tokio::time::sleep(Duration::from_millis(300)).await;
                 let start = incoming.request.range.start;
                 let until = start + if matches!(*self, Self::Crawls) { 1 } else { 64 << 20 };
@@ -126,6 +132,9 @@ fn request_for(attempt: AttemptId, task: Task, goal: u64) -> RunTask {
         task: Arc::new(task),
         goal,
         patience: Duration::ZERO,
+        node_wait: NodeWait::Never,
+        instalment: Default::default(),
+        must_have_begun: false,
     }
 }
 
@@ -244,6 +253,60 @@ async fn a_paused_job_that_is_alone_keeps_its_tasks_until_they_are_withdrawn() {
     host.sleep(Duration::from_secs(1)).await;
     let totals = paused.link.call(&ProbeAggregator).await.unwrap().totals[TaskKind::Save as usize];
     assert_eq!((totals.running, totals.withdrawn, totals.failed), (0, 6, 0));
+}
+
+/// A check of a GiB on node 0 that has the job's patience.
+fn long_check(run: RunId, epoch: u32) -> RunTask {
+    let range = ByteRange::new(0, 1 << 30);
+    let cell =
+        Cell { range, nodes: NodeSet::of(NodeId(0)), image: Default::default(), in_strands: false };
+    RunTask {
+        epoch: Epoch(epoch),
+        patience: MINUTE,
+        node_wait: NodeWait::OnceItHasMoved,
+        ..request_for(AttemptId { run, call: Call(1) }, Task::Check(cell), range.len())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_task_that_has_work_to_lose_waits_for_its_node() {
+    let host = start_aggregator();
+    for (leader, minutes) in [(Leader::Dead, 0), (Leader::Falters, 1)] {
+        let run = Run::on(&host, &[leader]).await;
+        let answer = run.link.call(&long_check(run.id, 1)).await.unwrap();
+        assert!(matches!(answer, Err(AggregatorError::Unreachable(..))), "{answer:?}");
+        assert_eq!(host.now().as_secs() / 60, minutes);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tasks_that_wait_for_a_node_make_way_for_another_job() {
+    let host = start_aggregator();
+    let waiting = Run::on(&host, &[Leader::Falters]).await;
+    let other = Run::on(&host, &[Leader::Lists(0, 100)]).await;
+    let check = async |epoch| waiting.link.call(&long_check(waiting.id, epoch)).await;
+    let later = async {
+        host.sleep(Duration::from_secs(5)).await;
+        other.task(1, Task::Check).await.unwrap();
+        host.now()
+    };
+    let (_, done_at) = tokio::join!(join_all((1..=6).map(check)), later);
+    assert!(done_at < Duration::from_millis(5500), "{done_at:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_grant_gets_the_answer_of_its_task_and_begins_none() {
+    let host = start_aggregator();
+    let run = Run::on(&host, &[Leader::Strides]).await;
+    let reset = host.sleep(Duration::from_secs(1)).map(|()| run.link.close());
+    let first = long_check(run.id, 1);
+    assert!(tokio::join!(run.link.call(&first), reset).0.is_err());
+    let again = Run::on(&host, &[Leader::Strides]).await;
+    let repeat = |epoch| RunTask { must_have_begun: true, ..long_check(run.id, epoch) };
+    assert!(again.link.call(&repeat(1)).await.unwrap().is_ok());
+    assert!(again.link.call(&repeat(2)).await.unwrap().is_err());
+    let totals = again.link.call(&ProbeAggregator).await.unwrap().totals[TaskKind::Save as usize];
+    assert_eq!((totals.done, totals.withdrawn, totals.failed), (1, 0, 0));
 }
 
 /// Has `jobs` large calls crawl through all six turns, and another call with this `goal` come later.

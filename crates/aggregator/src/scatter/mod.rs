@@ -9,13 +9,14 @@ mod sending;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use sheaf_core::band::Band;
+use sheaf_core::codec::scramble;
 use sheaf_core::image::{Entry, Segment};
 use sheaf_core::message::aggregator::{AggregatorError, Cell, Done};
 use sheaf_core::message::post::{Clearing, Content, Letter, Offer, Pass, Reply, Wanted};
+use sheaf_core::plan::{Allowance, Instalment};
 use sheaf_core::scatter::{Dab, Groups, KEEPERS, Offered, Offers, Pages, Survey};
 use sheaf_core::{AttemptId, NodeId, Status};
 use sheaf_net::{Budget, JoinHandle, Permit, Step};
@@ -23,6 +24,7 @@ use sheaf_store::{Excerpt, SegmentReader, StoredWindow};
 
 use crate::meter::ByteCounter;
 use crate::nodes::Nodes;
+use crate::patience::Patience;
 use crate::pipeline::{Overlap, Pipeline, few_at_a_time};
 use crate::post::{Failure, Post, wrong_reply};
 use crate::resources::Resources;
@@ -31,6 +33,8 @@ use crate::resources::Resources;
 const ENTRIES_AHEAD: usize = 2;
 /// About how many times its encoding an index takes in memory.
 const INDEX_EXPANSION: usize = 3;
+/// The place of an entry in its task has the number of its segment above so many bits, and its own in them.
+const ENTRY_BITS: u32 = 32;
 
 /// One task, while it runs.
 pub struct Scattering {
@@ -40,7 +44,8 @@ pub struct Scattering {
     pub attempt: AttemptId,
     pub nodes: Arc<Nodes>,
     /// For how long letters are sent again while no way leads to their node.
-    pub patience: Duration,
+    pub patience: Patience,
+    pub instalment: Instalment,
     pub counter: ByteCounter,
     pub done: Mutex<Done>,
 }
@@ -100,14 +105,21 @@ impl Scattering {
         let host = &self.resources.host;
         let mut pipeline = Pipeline::new(host, Overlap::BY_BUDGET);
         let mut ahead = VecDeque::new();
-        for (band, segment) in segments_of(cell) {
+        let mut allowance = Allowance::of(self.instalment);
+        let segments = (0u64..).zip(segments_of(cell));
+        for (number, (band, segment)) in segments.skip((self.instalment.from >> ENTRY_BITS) as _) {
+            if allowance.rest.is_some() {
+                break;
+            }
             let mut entries = self.entries(band, segment).await?;
-            // Otherwise all nodes would ask the same keeper at the same time.
-            let first = host.random() as usize % entries.len().max(1);
+            // Otherwise all nodes would ask the same keeper at the same time. Every instalment of the task
+            // must find the same order.
+            let name = u64::from(segment.id.epoch.0) << 32 | u64::from(segment.id.serial);
+            let first = scramble(name) as usize % entries.len().max(1);
             entries.rotate_left(first);
-            for entry in entries {
+            for (place, entry) in (number << ENTRY_BITS..).zip(entries) {
                 let offers = Offers::of(&entry.extents, band, pages);
-                if !offers.is_empty() {
+                if !offers.is_empty() && allowance.takes(place, entry.extents.bytes()) {
                     ahead.push_back(host.task(self.clone().route(entry, offers)));
                 }
                 if ahead.len() > ENTRIES_AHEAD {
@@ -119,7 +131,7 @@ impl Scattering {
             self.start(ahead.pop_front(), pass, &mut pipeline).await?;
         }
         pipeline.drain().await?;
-        Ok(self.finish())
+        Ok(Done { rest: allowance.rest, ..self.finish() })
     }
 
     fn finish(&self) -> Done {
@@ -179,6 +191,7 @@ impl Scattering {
             }
             window => window?,
         };
+        self.counter.note_move();
         self.resources.host.step(Step::WindowFilled).await;
         self.paint(&window, pass, dabs).await?;
         while !offers.is_empty() {
@@ -237,7 +250,7 @@ impl Scattering {
         &self,
         offers: Vec<(u32, Offer)>,
     ) -> Result<Vec<(NodeId, Wanted)>, AggregatorError> {
-        self.nodes.patiently(self.patience, || self.ask_keepers(&offers)).await
+        self.patience.repeat(|| self.ask_keepers(&offers)).await
     }
 
     async fn ask_keepers(

@@ -109,7 +109,7 @@ impl Scattering {
 
     /// Sends `mail`, and counts the bytes that ranks have taken.
     pub(super) async fn deliver(&self, mail: Vec<Mail>) -> Result<(), AggregatorError> {
-        self.nodes.patiently(self.patience, || self.deliver_once(mail.clone())).await
+        self.patience.repeat(|| self.deliver_once(mail.clone())).await
     }
 
     async fn deliver_once(&self, mail: Vec<Mail>) -> Result<(), AggregatorError> {

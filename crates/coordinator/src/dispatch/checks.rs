@@ -33,8 +33,8 @@ impl Dispatch<'_, '_> {
             grants.extend(self.schedule.raced());
             if self.attempt.retry.is_any_task_failing() {
                 let is_long = |grant: &&Grant| {
-                    self.schedule.is_pinned(grant.task)
-                        && now >= grant.since + timeouts::overdue_answer(cluster)
+                    now >= grant.since + timeouts::overdue_answer(cluster)
+                        && self.bears_on_refusal(**grant)
                 };
                 grants.extend(self.schedule.running().filter(is_long).take(SAMPLE));
             }
@@ -52,6 +52,12 @@ impl Dispatch<'_, '_> {
         grants
     }
 
+    /// Whether the headway of `grant` says that the attempt gets on. That of any other would only put off the
+    /// refusal for a task that is hopeless. But a pinned task may be the only one to end in minutes.
+    fn bears_on_refusal(&self, grant: Grant) -> bool {
+        self.schedule.is_pinned(grant.task) || self.attempt.retry.is_task_failing(grant.task)
+    }
+
     pub(super) fn reads_back(&self, grant: Grant) -> bool {
         matches!(*self.tasks[grant.task].task, Task::ReadBack(_))
     }
@@ -66,7 +72,11 @@ impl Dispatch<'_, '_> {
             let at = asked.saturating_sub(ago)..=now.saturating_sub(ago);
             let rivals = self.schedule.moved(grant.epoch, at);
             self.withdraw_rivals(rivals);
-            if self.schedule.is_pinned(grant.task) {
+            // A try that is slow to fail has also moved its first windows.
+            let first_moves = timeouts::overdue_answer(&self.attempt.context.cluster);
+            let has_gone_on = now.saturating_sub(ago) >= grant.since + first_moves;
+            let is_headway = self.headway.reaches(grant, status.bytes);
+            if is_headway && has_gone_on && self.bears_on_refusal(grant) {
                 self.attempt.retry.task_moved(ago);
             }
             if self.reads_back(grant) {

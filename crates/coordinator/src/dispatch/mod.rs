@@ -3,6 +3,7 @@
 mod assign;
 mod checks;
 mod fencer;
+mod keeping;
 mod late_files;
 mod losses;
 mod quiet;
@@ -25,8 +26,8 @@ use sheaf_core::image::LostParts;
 use sheaf_core::message::aggregator::{
     AggregatorError, CheckGrant, Done, RunTask, Task, TaskResult,
 };
-use sheaf_core::plan::{Domains, Grant, Schedule};
-use sheaf_core::retry::{TaskTries, may_pass};
+use sheaf_core::plan::{Domains, Grant, Instalments, Schedule};
+use sheaf_core::retry::{Headway, TaskTries, may_pass};
 use sheaf_core::{Epoch, SheafError, Status};
 
 use self::checks::Checks;
@@ -55,10 +56,14 @@ struct Dispatch<'d, 'a> {
     probes: Option<Probes>,
     tail: Tail<'a>,
     tries: TaskTries,
+    headway: Headway,
+    instalments: Instalments,
     /// The tasks that the servers have failed, and that must still be done.
     failed_by_servers: BTreeSet<usize>,
     /// The tasks of which a grant has ended without saying what it had done.
     unheard: BTreeSet<usize>,
+    /// The tasks that have waited for a node in vain, and have done nothing since.
+    outwaited: BTreeSet<usize>,
     last_failed: Option<Arc<Task>>,
     /// The result of every rebuild that has none yet, once rebuilds have failed for too long.
     gave_up: Option<SheafError>,
@@ -95,6 +100,7 @@ impl Attempt<'_> {
             goal: if rounds.is_some() { self.report.bytes } else { self.goal(tasks) },
             fencer: Fencer::new(self.context, self.id, self.target.clone()),
             checks: Checks::default(),
+            instalments: Instalments::new(self.context.cluster.group_bytes()),
             late_files: LateFiles::of(self, tasks),
             probes: Probes::of(self),
             tail: Tail::of(self, tasks),
@@ -104,8 +110,10 @@ impl Attempt<'_> {
             results: vec![None; tasks.len()],
             withdrawals: BTreeMap::new(),
             tries: TaskTries::default(),
+            headway: Headway::default(),
             failed_by_servers: BTreeSet::new(),
             unheard: BTreeSet::new(),
+            outwaited: BTreeSet::new(),
             last_failed: None,
             gave_up: None,
             output: BTreeMap::new(),
@@ -188,7 +196,8 @@ impl Dispatch<'_, '_> {
                 }
                 let Some(grant) = self.next_grant(now) else { break now };
                 let request = self.request(grant);
-                let (answer, withdrawal) = abortable(pool.run_task(grant.aggregator, request));
+                let answer = pool.run_task(grant.aggregator, request, self.attempt.retry.clone());
+                let (answer, withdrawal) = abortable(answer);
                 self.withdrawals.insert(grant.epoch, withdrawal);
                 running.push(async move { (grant, answer.await) });
             };
@@ -254,6 +263,9 @@ impl Dispatch<'_, '_> {
             task: if is_restart { late_files::without_strands(task) } else { task.clone() },
             goal: self.goal,
             patience: self.attempt.pool.patience(self.attempt.silence),
+            node_wait: self.node_wait(grant),
+            instalment: self.instalments.next(grant.task),
+            must_have_begun: false,
         }
     }
 
@@ -263,6 +275,7 @@ impl Dispatch<'_, '_> {
         answer: Result<Done, AggregatorError>,
     ) -> Result<(), SheafError> {
         match answer {
+            Ok(done @ Done { rest: Some(rest), .. }) => self.advanced(grant, done, rest)?,
             Ok(done) => self.finished(grant, Ok(done)),
             Err(error) if error.is_out_of_memory() => return Err(error.into_sheaf_error()),
             Err(AggregatorError::Failed(error)) if self.may_do_without(grant) => {
@@ -286,29 +299,38 @@ impl Dispatch<'_, '_> {
         let now = self.attempt.context.host.now();
         let Some(rivals) = self.schedule.finished(grant.epoch, now) else { return };
         if let Ok(done) = &mut result {
+            self.note_success(grant, done);
+            *done = self.instalments.finish(grant.task, std::mem::take(done));
             self.feed.iter_mut().for_each(|feed| feed.finished(grant.task, done));
-            let node = self.tasks[grant.task].stats.sole_holder();
-            events::task_done(self.attempt.id, grant, node, done.bytes, self.started..now);
-            self.attempt.report.traffic += done.traffic;
-            self.attempt.seals.note_sealed(&done.sealed);
-            // The manifest and the seal would each have to find that out again.
-            self.attempt.found_late.extend(done.late_server);
-            done.late_server.inspect(|server| self.attempt.context.servers.note_late(*server));
+            self.note_for_tail(grant, now);
             if let Some(files) = &mut self.late_files {
                 files.finished(grant, &self.tasks[grant.task], now);
-            }
-            let (bytes, last) = self.output.entry(grant.aggregator).or_default();
-            (*bytes, *last) = (*bytes + done.bytes, now);
-            self.note_for_tail(grant, now);
-            self.tries.works(grant.aggregator);
-            self.failed_by_servers.remove(&grant.task);
-            self.attempt.retry.task_done(grant.task);
-            if self.reads_back(grant) {
-                self.attempt.retry.note_reading_back(Duration::ZERO);
             }
         }
         self.withdraw_rivals(rivals);
         self.results[grant.task] = Some(result.map(|done| self.with_doubts(grant.task, done)));
+    }
+
+    /// Takes note of what `grant` has `done`, be that all of its task or an instalment.
+    fn note_success(&mut self, grant: Grant, done: &Done) {
+        let now = self.attempt.context.host.now();
+        let node = self.tasks[grant.task].stats.sole_holder();
+        events::task_done(self.attempt.id, grant, node, done.bytes, self.started..now);
+        self.attempt.report.traffic += done.traffic;
+        self.attempt.seals.note_sealed(&done.sealed);
+        // The manifest and the seal would each have to find that out again.
+        self.attempt.found_late.extend(done.late_server);
+        done.late_server.inspect(|server| self.attempt.context.servers.note_late(*server));
+        let (bytes, last) = self.output.entry(grant.aggregator).or_default();
+        (*bytes, *last) = (*bytes + done.bytes, now);
+        self.tries.works(grant.aggregator);
+        self.headway.kept(grant);
+        self.outwaited.remove(&grant.task);
+        self.failed_by_servers.remove(&grant.task);
+        self.attempt.retry.task_done(grant.task);
+        if self.reads_back(grant) {
+            self.attempt.retry.note_reading_back(Duration::ZERO);
+        }
     }
 
     fn withdraw_rivals(&mut self, rivals: Vec<Grant>) {
@@ -382,6 +404,7 @@ impl Dispatch<'_, '_> {
             AggregatorError::Busy => self.schedule.turned_away(grant.epoch, now),
             _ => self.schedule.failed(grant.epoch, now),
         };
+        self.note_lost(&revoked, &error);
         if matches!(error, AggregatorError::NotSent(..)) {
             revoked.extract_if(.., |it| *it == grant).for_each(|it| self.schedule.fenced(it));
         }
@@ -397,7 +420,7 @@ impl Dispatch<'_, '_> {
             let rivals = self.schedule.end_races(now.saturating_sub(self.started));
             self.withdraw_rivals(rivals);
         }
-        if is_turned_away {
+        if is_turned_away || self.was_lost_beside_progress(grant, &error) {
             return Ok(());
         }
         let may_go_on = self.may_go_on(grant, &error);

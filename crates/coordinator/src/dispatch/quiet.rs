@@ -2,6 +2,8 @@
 //!
 //! An aggregator that leaves a probe unanswered is *quiet*. Nothing is revoked for that: idle aggregators
 //! race its grants, and it gets no more until it answers. The next call begins with that knowledge.
+//!
+//! Only busy aggregators are probed, until one of those is quiet. Then all are, once, since a whole rack may be.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,12 +22,17 @@ pub struct Probes {
     pub next_check: Duration,
     /// For each aggregator that has yet to answer a probe, how many checks that has been out for.
     unanswered: BTreeMap<usize, u32>,
+    has_probed_all: bool,
 }
 
 impl Probes {
     /// `None` if the aggregators are in the job, since a call cannot end without a node that is quiet.
     pub fn of(attempt: &Attempt) -> Option<Self> {
-        let probes = Self { next_check: attempt.context.host.now(), unanswered: BTreeMap::new() };
+        let probes = Self {
+            next_check: attempt.context.host.now(),
+            unanswered: BTreeMap::new(),
+            has_probed_all: false,
+        };
         (!attempt.context.cluster.aggregators_in_job).then_some(probes)
     }
 }
@@ -44,9 +51,13 @@ impl Dispatch<'_, '_> {
             links[*aggregator].is_quiet.fetch_or(*checks >= CHECKS_TO_QUIET, Relaxed);
         }
         let busy = self.schedule.running().filter(|grant| now >= grant.since + interval);
-        let quiet = (0..links.len()).filter(|aggregator| links[*aggregator].is_quiet.load(Relaxed));
+        let busy = Vec::from_iter(busy.map(|grant| grant.aggregator));
+        let is_quiet = |aggregator: &usize| links[*aggregator].is_quiet.load(Relaxed);
+        let probes_all = !probes.has_probed_all && busy.iter().any(is_quiet);
+        probes.has_probed_all |= probes_all;
+        let others = (0..links.len()).filter(|aggregator| probes_all || is_quiet(aggregator));
         let mut to_probe = Vec::new();
-        for aggregator in busy.map(|grant| grant.aggregator).chain(quiet) {
+        for aggregator in busy.into_iter().chain(others) {
             probes.unanswered.entry(aggregator).or_insert_with(|| {
                 to_probe.push(aggregator);
                 0

@@ -252,7 +252,7 @@ impl Dispatch<'_, '_> {
         };
         self.tail.tried.insert(segment.id);
         self.tail.running.entry(aggregator).or_default().insert(epoch);
-        let answer = self.attempt.pool.run_task(aggregator, request);
+        let answer = self.attempt.pool.run_task(aggregator, request, self.attempt.retry.clone());
         let news = answer.map(move |answer| News::Rebuilt { old, aggregator, epoch, answer });
         self.tail.answers.push(news.boxed());
     }

@@ -16,7 +16,7 @@ use crate::encoded::Compression;
 use crate::folder::Format;
 use crate::image::{LostParts, Manifest, Part, Segment};
 use crate::memory::NoMemory;
-use crate::plan::NodeSet;
+use crate::plan::{Instalment, NodeSet};
 use crate::roster::Roster;
 use crate::scatter::{Pages, Portion};
 use crate::table::MAX_BUFFER;
@@ -67,8 +67,25 @@ pub struct RunTask {
     /// a small call from a large one.
     pub goal: u64,
     /// For how long the task outlives a broken link. Unless this is zero, the request may be sent again on
-    /// another link, and is then answered by the task that is running. Only a leader's aggregator can do that.
+    /// another link, and is then answered by the task that is running.
     pub patience: Duration,
+    /// Whether this is such a repeat, to a process that may have been restarted. It must then begin nothing.
+    pub must_have_begun: bool,
+    /// When the task waits as long for a node that it cannot reach.
+    pub node_wait: NodeWait,
+    /// How much of the task this grant is for.
+    pub instalment: Instalment,
+}
+
+/// When a task waits for a node that it cannot reach. Otherwise it fails, and so makes way for others.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeWait {
+    /// It does not.
+    Never,
+    /// If it has work to lose, and no other job needs its memory.
+    OnceItHasMoved,
+    /// From its start.
+    Always,
 }
 
 checked! {
@@ -81,19 +98,6 @@ impl RunTask {
     /// The name of one of the segments that the task writes.
     pub fn object(&self, serial: u32) -> ObjectId {
         ObjectId { attempt: self.attempt, epoch: self.epoch, serial }
-    }
-
-    /// For how long the task waits for a node that it cannot reach. Most tasks are small, and had better make way
-    /// for others. But one in strands is all that a node has, and one that fails in a flat image has that copied.
-    /// One that scatters has tried other ways, and no other aggregator would fare better.
-    pub fn patience_with_nodes(&self) -> Duration {
-        let is_costly = match &*self.task {
-            Task::Save(cell) => cell.in_strands || self.format == Format::Flat,
-            Task::Load(cell) => cell.in_strands,
-            Task::Scatter(..) => true,
-            _ => false,
-        };
-        if is_costly { self.patience } else { Duration::ZERO }
     }
 }
 
@@ -199,6 +203,8 @@ pub struct Done {
     pub bytes: u64,
     /// What crossed the network.
     pub traffic: Traffic,
+    /// Where the next [`Instalment`] is to begin, unless this was the last.
+    pub rest: Option<u64>,
 }
 
 checked! {
@@ -281,6 +287,8 @@ pub struct CheckGrant {
 pub struct GrantStatus {
     /// How long ago it last moved any bytes, if it ever has.
     pub last_move: Option<Duration>,
+    /// How many it has dealt with.
+    pub bytes: u64,
     /// Which of its files has waited longest for the file system, and how long, if any is waiting.
     pub late_file: Option<(ObjectId, Duration)>,
 }

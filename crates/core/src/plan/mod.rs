@@ -8,12 +8,14 @@
 //!    Or, if that pays, cells are made that each [`gather`] the bytes of one node.
 //! 4. The cells are divided into one domain for each aggregator ([`assign_domains`]).
 //! 5. A [`Schedule`] grants them, and moves them away from whoever fails or falls behind.
+//!    One that has been lost comes back in [`Instalments`].
 
 mod cells;
 mod census;
 mod cost;
 mod domains;
 pub mod gather;
+mod instalments;
 mod locality;
 mod schedule;
 mod senders;
@@ -29,5 +31,6 @@ pub use census::{CellStats, Census, Holding, NodeSet};
 pub use cost::cost;
 pub(crate) use domains::assign_part;
 pub use domains::{Domains, assign_domains};
+pub use instalments::{Allowance, Instalment, Instalments};
 pub use locality::{merge_stretches, stretches};
 pub use sketch::Sketch;

@@ -422,6 +422,25 @@ fn time_in_which_bytes_moved_is_hardly_time_spent_failing() {
     assert_eq!(attempt().ends_at(every_14_s(), moves_and_fails), Some(98));
 }
 
+/// When a task is refused whose grants each move for 14 s and then fail, having got as far as `reach` says.
+fn moving_task_ends_at(reach: impl Fn(u64) -> u64) -> Option<u64> {
+    let mut headway = Headway::default();
+    attempt().ends_at((14..900).step_by(14), |it, time| {
+        let grant = grant(0, 0, time - 14);
+        if headway.reaches(grant, reach(time / 14)) {
+            it.clock.moved(Duration::ZERO);
+        }
+        headway.failed(grant);
+        it.task_fails(grant, &[])
+    })
+}
+
+#[test]
+fn moving_the_same_bytes_again_is_time_spent_failing() {
+    assert_eq!(moving_task_ends_at(|count| 1000 + count), Some(42));
+    assert_eq!(moving_task_ends_at(|count| 1000 << count), Some(98));
+}
+
 #[test]
 fn a_short_stall_is_not_added_to_a_failure_after_which_tasks_got_done() {
     let mut attempt = attempt();

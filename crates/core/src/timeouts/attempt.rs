@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{longest_shared_stall, suspect_after};
+use super::{link_silence, longest_shared_stall, suspect_after};
 use crate::{Cluster, Status};
 
 /// An attempt whose lease is not renewed for this long is abandoned. The lease is longer than
@@ -107,6 +107,19 @@ pub const TASK_GRACE: Duration = Duration::from_millis(150);
 
 /// A task is raced once it has stood still for this long, if none has finished yet to compare it with.
 pub const FIRST_TASK_OVERDUE: Duration = Duration::from_secs(3);
+
+/// A grant that has run for this long has work to lose. If it fails, its task comes back in instalments.
+pub fn long_grant(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 4
+}
+
+/// A link that has lasted this long since it was given a task has carried that well, and for a [`long_grant`].
+pub fn sound_task_link(cluster: &Cluster) -> Duration {
+    link_silence(cluster) + long_grant(cluster)
+}
+
+/// How long a separate aggregator keeps a task whose coordinator seems to have hung up. A reset may look like that.
+pub const HUNG_UP_GRANT: Duration = Duration::from_secs(1);
 
 /// An aggregator counts a job's silence in ticks of this length, so that its own pause counts as
 /// one tick at most.

@@ -12,7 +12,7 @@ use crate::Promise;
 use crate::pattern::{File, Plan, Verb};
 use crate::world::{Condition, Site, Trigger, World, plain_cluster};
 
-const NODES: u64 = 9;
+pub(super) const NODES: u64 = 9;
 const STRIPES: u64 = 64 * NODES;
 const MOST_ADDED: Duration = Duration::from_secs(5);
 const CUT: Duration = Duration::from_secs(600);
@@ -22,7 +22,7 @@ pub fn cluster() -> Cluster {
 }
 
 /// A call in which pieces of `length` bytes are dealt to the ranks in turn.
-fn dealt(world: &World, file: &File, verb: Verb, length: u64) -> Plan {
+pub(super) fn dealt(world: &World, file: &File, verb: Verb, length: u64) -> Plan {
     let pieces = |rank| {
         let starts = (rank * length..file.limit).step_by((2 * NODES * length) as usize);
         starts.map(|start| ByteRange::new(start, file.limit.min(start + length))).collect()

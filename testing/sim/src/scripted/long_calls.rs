@@ -133,7 +133,7 @@ fn limit_disks(world: &World, bytes: u64) {
 }
 
 /// Gives the time that the job took.
-async fn must_succeed(world: &Arc<World>, plan: Plan) -> Duration {
+pub(super) async fn must_succeed(world: &Arc<World>, plan: Plan) -> Duration {
     let began = world.now();
     let job = Job::start(world, 0, Script::Fixed(vec![plan]));
     job.ended().await;
@@ -181,7 +181,7 @@ async fn inject(world: &World, case: Case, server: Site) {
     }
 }
 
-async fn kill(world: &World, site: Site, length: Duration) {
+pub(super) async fn kill(world: &World, site: Site, length: Duration) {
     let processes = world.executor.living(|other| other == site);
     processes.iter().for_each(|process| process.kill(Death::Killed));
     impair(world, site, &[Condition::Down(site)], length).await;

@@ -12,6 +12,7 @@ pub mod inherited_rot;
 pub mod late_ends;
 pub mod late_retirement;
 pub mod long_calls;
+pub mod long_tasks;
 pub mod lost_changes;
 pub mod lost_rebuild;
 pub mod lost_server;

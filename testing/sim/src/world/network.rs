@@ -170,6 +170,13 @@ impl World {
         self.wires_to_others(site).filter(is_hit).for_each(|wire| wire.reset(self));
     }
 
+    /// Breaks all connections between `site` and other compute nodes or aggregators.
+    pub fn reset_within_call(&self, site: Site) {
+        let is_in_call = |end| matches!(end, Site::Node { .. } | Site::Aggregator(_));
+        let hit = self.wires_to_others(site).filter(|it| is_in_call(it.from) && is_in_call(it.to));
+        hit.for_each(|wire| wire.reset(self));
+    }
+
     /// Stops the connections between `site` and other compute nodes for good, and tells nobody.
     pub fn stall_between_nodes(&self, site: Site) {
         let stalled = self.wires_to_others(site).filter(|wire| wire.is_between_nodes());

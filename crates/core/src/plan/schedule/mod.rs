@@ -12,6 +12,7 @@
 //!
 //! Dead, paused, cut-off and slow aggregators therefore all cost time and nothing else.
 
+mod advancing;
 mod candidates;
 mod progress;
 mod rounds;
@@ -494,20 +495,25 @@ impl Schedule {
         let grant = self.end(epoch)?;
         self.tasks[grant.task].done = true;
         self.done += 1;
+        if !self.tasks[grant.task].is_errand {
+            self.note_pace(grant, now.saturating_sub(grant.since));
+        }
+        Some(self.succeeded(grant))
+    }
+
+    /// Trusts the aggregator of `grant`, which has ended, and revokes its rivals.
+    fn succeeded(&mut self, grant: Grant) -> Vec<Grant> {
         self.aggregators[grant.aggregator].recent_failures = 0;
         self.aggregators[grant.aggregator]
             .unreachable
             .remove(|node| (self.needs)(grant.task, node));
-        if !self.tasks[grant.task].is_errand {
-            self.note_pace(grant, now.saturating_sub(grant.since));
-        }
         self.relist(grant.aggregator);
         let rivals = self.revoke_all(self.grants_of(grant.task));
-        for overtaken in rivals.iter().filter(|rival| rival.epoch < epoch) {
+        for overtaken in rivals.iter().filter(|rival| rival.epoch < grant.epoch) {
             self.aggregators[overtaken.aggregator].recent_failures += 1;
             self.relist(overtaken.aggregator);
         }
-        Some(rivals)
+        rivals
     }
 
     /// A grant has failed. Gives all its aggregator's grants, which the caller must withdraw and fence.
