@@ -19,7 +19,7 @@ This is read from the code and the recorded request times. The real runs were no
 
 | name | the change |
 | --- | --- |
-| early | From 4 s on, the coordinator probes the servers every 2 s. One that has failed for 8 s is lost. Aggregators for which the schedule has nothing rebuild the segments that they wrote (`coordinator/dispatch/tail.rs`) |
+| early | From 4 s on, the coordinator probes the servers every 2 s. One that has failed for 8 s is lost. Once half of the nodes have been done for 2 s, aggregators for which the schedule has nothing rebuild the segments that they wrote (`coordinator/dispatch/tail.rs`) |
 | spare | A node that ends far behind the median one is *slow* (`core/plan/senders.rs`). Its segments are rebuilt from parity, early or not, and the aggregator on it gets no rebuild for 4 s |
 | soon | The wait for a late server runs from when seven in eight have answered, and later answers leave it alone. A rebuild from the ranks adds at most 1 s to it for each late server. A hung disk is no restart |
 
@@ -36,18 +36,21 @@ These are the seconds from the end of the transfer until the save was durable, i
 | fault | aggregators | before | early alone | spare alone | soon alone | all |
 | --- | --- | ---: | ---: | ---: | ---: | ---: |
 | a server is lost after a third | separate | 2.8 | 2.4 | 3.0 | 2.8 | **0.6** |
-| | in the job | 2.5 | 2.6 | 3.4 | 2.5 | **0.9** |
+| | in the job | 2.5 | 2.6 | 3.4 | 2.5 | **0.6** |
 | a disk stalls for 20 s at the seal | separate | 7.3 | 7.3 | 8.1 | 6.8 | **7.0** |
 | | in the job | 6.1 | 6.1 | 6.1 | 5.4 | **5.3** |
 | that, and another for 3 s | separate | 19.8 | 19.8 | 10.1 | 19.9 | **10.5** |
 | | in the job | 8.6 | 8.6 | 8.3 | 8.6 | **8.1** |
-| a loss and a stall | separate | 19.7 | 16.5 | 10.0 | 15.8 | **7.3** |
-| | in the job | 7.6 | 7.6 | 7.6 | 7.7 | **6.2** |
+| a loss and a stall | separate | 19.7 | 16.5 | 10.0 | 15.8 | **7.1** |
+| | in the job | 7.6 | 7.6 | 7.6 | 7.7 | **6.0** |
 
 The transfers took the same time within 0.2 s. "Before" is the same build with the three changes switched off.
 
 **A wrong guess: that rebuilding early is enough.** Alone it gains nothing, because the slow node's own segments are left, and they were what took longest.
 Sparing that node alone even costs up to 0.9 s, since with 25 servers nearly every group has a lost stripe, and parity reads all of those.
+
+**Another: that an idle aggregator's work is free.** At first each began as soon as it was idle. In `uneven`, where all nodes end within a second, that made
+four of six transfers with a hung server 0.2 to 0.4 s longer, and sent up to 0.6% more. Hence the 2 s.
 
 ## Options that were not built
 
@@ -63,4 +66,4 @@ Sparing that node alone even costs up to 0.9 s, since with 25 servers nearly eve
 
 - **A stalled disk still adds 5 to 7 s with 25 servers**, against a target of 5. The race begins after 1.5 s, and the rebuild takes 3 to 4.5 s, in which the servers' links need about 2.5.
 - A server that comes back empty, or has lost its last writes with its power, answers the probes. Its parts are rebuilt only after the seal.
-- In an exchange no cell is one node's, so no node counts as slow.
+- In an exchange no cell is one node's, so no node counts as slow, and nothing is rebuilt early.

@@ -176,7 +176,7 @@ impl Dispatch<'_, '_> {
                 self.withdrawals.insert(grant.epoch, withdrawal);
                 running.push(async move { (grant, answer.await) });
             };
-            self.begin_early_rebuilds();
+            self.begin_early_rebuilds(now);
             let next_check = self.late_files.as_ref().map(|files| files.next_check);
             let wake = self.schedule.next_wake(now).into_iter().chain(next_check);
             let wake = wake.chain(self.probes.as_ref().map(|probes| probes.next_check));

@@ -32,7 +32,7 @@ const REBUILDS_AT_ONCE: usize = 3;
 /// comes back would otherwise have cost the save its room.
 const SPARE_ROOM: u64 = 2;
 
-/// What a dispatch keeps for its tail. It is empty unless that saves to servers.
+/// What a dispatch keeps for its tail. It is empty unless several nodes save their own bytes to servers.
 #[derive(Default)]
 pub struct Tail<'a> {
     senders: Senders,
@@ -72,15 +72,13 @@ fn sender_of(task: &PlannedTask) -> Option<NodeId> {
 
 impl<'a> Tail<'a> {
     pub fn of(attempt: &Attempt<'a>, tasks: &[PlannedTask]) -> Self {
-        if attempt.context.cluster.folder.is_some() || tasks.iter().all(|it| it.cell().is_none()) {
+        let shares = tasks.iter().filter_map(|task| Some((sender_of(task)?, task.stats.bytes)));
+        let senders = Senders::new(shares);
+        if attempt.context.cluster.folder.is_some() || !senders.are_several() {
             return Self::default();
         }
-        let shares = tasks.iter().filter_map(|task| Some((sender_of(task)?, task.stats.bytes)));
-        Self {
-            senders: Senders::new(shares),
-            watch: Some(losses::watch(attempt.context, attempt.policy.parity)),
-            ..Self::default()
-        }
+        let watch = losses::watch(attempt.context, attempt.policy.parity);
+        Self { senders, watch: Some(watch), ..Self::default() }
     }
 
     /// The caller must pass this to [`Dispatch::take_news`]. Nothing is lost if the future is dropped.
@@ -212,10 +210,14 @@ impl Dispatch<'_, '_> {
     }
 
     /// Gives early rebuilds to the aggregators for which the schedule has nothing.
-    pub(super) fn begin_early_rebuilds(&mut self) {
+    pub(super) fn begin_early_rebuilds(&mut self, now: Duration) {
         let cleanup = &self.attempt.cleanup;
         // A save that has once lacked room needs all that there is.
         if self.tail.queues.is_empty() || cleanup.is_running() || cleanup.has_run() {
+            return;
+        }
+        let tail = self.tail.senders.tail(now.saturating_sub(self.started));
+        if tail < timeouts::shortest_tail(&self.attempt.context.cluster) {
             return;
         }
         let is_on_sender = |aggregator: &usize| {

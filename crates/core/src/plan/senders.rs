@@ -57,7 +57,7 @@ impl Senders {
     /// Looks for slow nodes, when the save has taken `elapsed`. None is slow by less than `least_lag`.
     pub fn find_slow(&mut self, elapsed: Duration, least_lag: Duration) {
         let Some(usual) = self.usual_end.filter(|_| self.slow.is_empty()) else { return };
-        let lag = elapsed.saturating_sub(usual);
+        let lag = self.tail(elapsed);
         if lag < least_lag.max(usual / SLOW_LAG) {
             return;
         }
@@ -67,6 +67,16 @@ impl Senders {
         if bytes <= self.bytes / SLOW_SHARE && 2 * time_to_read <= lag {
             self.slow.extend(self.sending.keys());
         }
+    }
+
+    /// For how long half of the nodes have been done, when the save has taken `elapsed`.
+    pub fn tail(&self, elapsed: Duration) -> Duration {
+        self.usual_end.map_or(Duration::ZERO, |usual| elapsed.saturating_sub(usual))
+    }
+
+    /// Whether some may finish while others still send.
+    pub fn are_several(&self) -> bool {
+        self.count > 1
     }
 
     /// Whether `node` has a task that is not done.

@@ -146,6 +146,12 @@ pub fn lost_server(cluster: &Cluster) -> Duration {
     suspect_after(cluster) * 2
 }
 
+/// Such a rebuild begins only once half of the nodes have been done for this long. If all end together, it would
+/// only delay the last of them, and be given up half done.
+pub fn shortest_tail(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 2
+}
+
 /// A node counts as slow only if it ends a save at least this long after the median one.
 pub fn slow_node(cluster: &Cluster) -> Duration {
     suspect_after(cluster)
