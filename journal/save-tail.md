@@ -52,13 +52,13 @@ Sparing that node alone even costs up to 0.9 s, since with 25 servers nearly eve
 **Another: that an idle aggregator's work is free.** At first each began as soon as it was idle. In `uneven`, where all nodes end within a second, that made
 four of six transfers with a hung server 0.2 to 0.4 s longer, and sent up to 0.6% more. Hence the 2 s.
 
-## Options that were not built
+## Other options
 
 | option | why not |
 | --- | --- |
 | seal and confirm finished segments during the transfer, so that a stalled disk has only its last parts to rebuild | A confirmation counts only in the round that commits, since a disk may be lost after it. A stalled disk confirms nothing, so its whole share must be rebuilt or waited for, however much is sealed |
 | a second dispatch beside the first | It would not know which aggregators are idle, and its failures would count towards a refusal |
-| probe over the attempt's own links | Every task that was granted during a short stall would avoid that server to its end. In a small cluster that makes groups narrower, and takes room |
+| probe over links of the probes' own, so that no task avoids a server for a short stall | This was built first. It takes a descriptor for each server in rank 0, and an attempt probes over its usual links anyway whenever no task has ended for 2 s |
 | race more late servers than parity covers, from the ranks | Most of those are only the last of many, and each adds a whole share to the rebuild |
 | begin a race anew when one of two late servers answers | It would have saved about 2 s in the third case. But the race may be nearly over, and nothing says how near |
 

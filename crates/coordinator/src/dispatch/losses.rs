@@ -8,7 +8,6 @@ use futures::stream::{self, BoxStream};
 use sheaf_core::durable::Absences;
 use sheaf_core::message::server::MeasureRoom;
 use sheaf_core::{ServerId, timeouts};
-use sheaf_store::Servers;
 
 use crate::context::Context;
 
@@ -22,29 +21,25 @@ pub struct Losses {
 
 /// Probes the servers again and again, from when the save has lasted long enough for one to be missed.
 pub fn watch(context: &Context, parity: u8) -> BoxStream<'_, Losses> {
-    let Context { host, cluster, .. } = context;
-    let rounds = async move {
-        host.sleep(timeouts::restart_patience(cluster)).await;
-        // With links of its own, since every task would avoid a server that the attempt's links had found down.
-        let servers = Servers::new(host, cluster, 0, 1);
-        stream::unfold((servers, Absences::default()), move |(servers, mut absences)| async move {
-            host.sleep(timeouts::loss_probe(cluster)).await;
-            let began = host.now();
-            let healths = servers.health().await;
-            let lost = absences.note_round(cluster, parity, &healths, began..host.now());
-            let mut others = Vec::from_iter(cluster.in_service().map(|server| server.id));
-            others.retain(|id| healths.contains_key(id) && !lost.contains(id));
-            let room = if lost.is_empty() { 0 } else { room_of(context, &servers, others).await };
-            Some((Losses { servers: lost, room }, (servers, absences)))
-        })
+    let Context { host, cluster, servers, .. } = context;
+    let round = move |mut absences: Absences| async move {
+        host.sleep(timeouts::loss_probe(cluster)).await;
+        let began = host.now();
+        let healths = servers.health().await;
+        let lost = absences.note_round(cluster, parity, &healths, began..host.now());
+        let mut others = Vec::from_iter(cluster.in_service().map(|server| server.id));
+        others.retain(|id| healths.contains_key(id) && !lost.contains(id));
+        let room = if lost.is_empty() { 0 } else { room_of(context, others).await };
+        Some((Losses { servers: lost, room }, absences))
     };
-    stream::once(rounds).flatten().boxed()
+    let start = async { host.sleep(timeouts::restart_patience(cluster)).await };
+    stream::once(start).flat_map(move |()| stream::unfold(Absences::default(), round)).boxed()
 }
 
 /// A server whose disk stalls just now is left out, as it is by the writers.
-async fn room_of(context: &Context, servers: &Servers, ids: Vec<ServerId>) -> u64 {
-    let patience = timeouts::loss_probe(&context.cluster);
-    let measure = |id| context.host.timeout(patience, servers.ask(id, MeasureRoom));
+async fn room_of(context: &Context, ids: Vec<ServerId>) -> u64 {
+    let Context { host, cluster, servers, .. } = context;
+    let measure = |id| host.timeout(timeouts::loss_probe(cluster), servers.ask(id, MeasureRoom));
     let rooms = join_all(Vec::from_iter(ids.into_iter().map(measure))).await;
     let rooms = Vec::from_iter(rooms.into_iter().flatten().flatten());
     rooms.iter().min().map_or(0, |least| least.saturating_mul(rooms.len() as u64))
