@@ -438,7 +438,8 @@ fn moving_task_ends_at(reach: impl Fn(u64) -> u64) -> Option<u64> {
 #[test]
 fn moving_the_same_bytes_again_is_time_spent_failing() {
     assert_eq!(moving_task_ends_at(|count| 1000 + count), Some(42));
-    assert_eq!(moving_task_ends_at(|count| 1000 << count), Some(98));
+    // Only the deadline ends these, since each try that gets further counts for 4 s.
+    assert_eq!(moving_task_ends_at(|count| 1000 << count), Some(70));
 }
 
 #[test]

@@ -44,9 +44,6 @@ use crate::{
 
 const MAX_BLOCKING_THREADS: usize = 64;
 const BLOCKING_THREAD_LINGERS: Duration = Duration::from_secs(5);
-/// A busy thread looks at its sockets and timers after so many polls of tasks. With tokio's 61, each of which may
-/// take a millisecond, an overloaded node sent no ping for seconds.
-const POLLS_BETWEEN_EVENTS: u32 = 8;
 const WIDE_THREADS: usize = 4;
 /// About as many windows as a leader has memory for.
 const MAX_SPREAD_THREADS: usize = 16;
@@ -211,7 +208,6 @@ fn start_threads(
     let mut builder = Builder::new_multi_thread();
     builder
         .worker_threads(workers)
-        .event_interval(POLLS_BETWEEN_EVENTS)
         .max_blocking_threads(MAX_BLOCKING_THREADS)
         .thread_keep_alive(BLOCKING_THREAD_LINGERS)
         .thread_name("sheaf")
