@@ -19,6 +19,12 @@ fn every_promise_holds_when_separate_aggregators_scatter() {
 }
 
 #[test]
+fn long_tasks_keep_their_work_among_short_faults_that_never_cease() {
+    let listed = "case Resets, case Pauses, case Restarts, scattered, aggregated in the job";
+    common::holds(Scenario::LongTasks, 48, listed);
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
 fn one_cut_link_adds_five_seconds_at_most() {
     common::holds_but_for(Scenario::CutLink, 100, Failure(Promise::Progress, "twice"));

@@ -66,12 +66,21 @@ impl Dispatch<'_, '_> {
         }
     }
 
-    /// Whether a failing task has only lost its aggregator once more, while other work got done. Aggregators that
-    /// restart in turn may meet one task again and again, and that shows no lack.
-    pub(super) fn was_lost_beside_progress(&self, grant: Grant, error: &AggregatorError) -> bool {
-        matches!(error, AggregatorError::NotAnswered(..))
-            && self.attempt.retry.is_task_failing(grant.task)
-            && self.output.values().any(|(_, last_success)| *last_success > grant.since)
+    /// Takes note of why `task` has failed. The caller must then tell the refusal clock.
+    pub(super) fn note_cause(&mut self, task: usize, error: &AggregatorError) {
+        if !matches!(error, AggregatorError::NotSent(..) | AggregatorError::NotAnswered(..)) {
+            self.lacked_aggregators.remove(&task);
+        } else if !self.attempt.retry.is_task_failing(task) {
+            self.lacked_aggregators.insert(task);
+        }
+    }
+
+    /// Any success shows that aggregators are not lacking, so the tasks that have only lost theirs are no longer
+    /// failing. Aggregators that restart in turn may meet one task again and again.
+    pub(super) fn forget_lost_aggregators(&mut self) {
+        for task in std::mem::take(&mut self.lacked_aggregators) {
+            self.attempt.retry.task_done(task);
+        }
     }
 
     /// Keeps the instalment that `grant` has `done`, and has the `rest` of its task granted.

@@ -64,6 +64,8 @@ struct Dispatch<'d, 'a> {
     unheard: BTreeSet<usize>,
     /// The tasks that have waited for a node in vain, and have done nothing since.
     outwaited: BTreeSet<usize>,
+    /// The failing tasks that have failed only because their aggregators were lost.
+    lacked_aggregators: BTreeSet<usize>,
     last_failed: Option<Arc<Task>>,
     /// The result of every rebuild that has none yet, once rebuilds have failed for too long.
     gave_up: Option<SheafError>,
@@ -114,6 +116,7 @@ impl Attempt<'_> {
             failed_by_servers: BTreeSet::new(),
             unheard: BTreeSet::new(),
             outwaited: BTreeSet::new(),
+            lacked_aggregators: BTreeSet::new(),
             last_failed: None,
             gave_up: None,
             output: BTreeMap::new(),
@@ -328,6 +331,7 @@ impl Dispatch<'_, '_> {
         self.outwaited.remove(&grant.task);
         self.failed_by_servers.remove(&grant.task);
         self.attempt.retry.task_done(grant.task);
+        self.forget_lost_aggregators();
         if self.reads_back(grant) {
             self.attempt.retry.note_reading_back(Duration::ZERO);
         }
@@ -373,6 +377,7 @@ impl Dispatch<'_, '_> {
 
     /// Notes that `grant` has failed with `error`, and says whether there is time for more tries.
     fn may_go_on(&mut self, grant: Grant, error: &AggregatorError) -> bool {
+        self.note_cause(grant.task, error);
         self.last_failed = Some(self.tasks[grant.task].task.clone());
         if matches!(error, AggregatorError::Failed(_)) {
             self.tries.blames_servers(grant.aggregator);
@@ -420,7 +425,7 @@ impl Dispatch<'_, '_> {
             let rivals = self.schedule.end_races(now.saturating_sub(self.started));
             self.withdraw_rivals(rivals);
         }
-        if is_turned_away || self.was_lost_beside_progress(grant, &error) {
+        if is_turned_away {
             return Ok(());
         }
         let may_go_on = self.may_go_on(grant, &error);

@@ -33,8 +33,9 @@ enum Case {
     Restarts,
 }
 
+/// A window takes up to half a minute on these disks. With fewer aggregators, none might live for so long.
 pub fn cluster(rng: &SharedRng) -> Cluster {
-    plain_cluster(10, rng.within(2..=4) as u16, 1, 2048)
+    plain_cluster(10, rng.within(4..=5) as u16, 1, 2048)
 }
 
 pub async fn play(world: &Arc<World>) {
