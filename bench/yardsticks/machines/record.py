@@ -9,6 +9,8 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
+from samples import COLUMNS
+
 Record = dict[str, Any]
 
 SUFFIX = ".json.xz"
@@ -99,7 +101,9 @@ def digest(lines: list[str], servers: set[str]) -> Record:
 
 def differences(lines: list[str]) -> list[list[int]]:
     """Samples as columns of differences, which compress well."""
-    columns = zip(*(map(int, line.split()) for line in lines if line[:1].isdigit()), strict=False)
+    rows = (line.split() for line in lines if line[:1].isdigit())
+    # The log is emptied while the sampler writes, so a line may be torn.
+    columns = zip(*(map(int, row) for row in rows if len(row) == len(COLUMNS)), strict=True)
     return [[b - a for a, b in pairwise((0, *column))] for column in columns]
 
 

@@ -128,7 +128,7 @@ async fn serve(host: &Host, site: &Site, process: Process) -> Result<Infallible>
 async fn serve_storage(host: &Host, site: &Site, process: Process) -> Result<Infallible> {
     let (id, dir) = (ServerId(process.id), process.dir(site).expect("a server has a folder"));
     let disk = OsDisk::open(&dir).with_context(|| format!("cannot use {}", dir.display()))?;
-    let disk = disk.shared(Sharing::of(&dir, site));
+    let disk = disk.shared(Sharing::of((id, &dir), &site.cluster, |other| site.resolve(other)));
     let ledger = Ledger::new(host, sheaf_catalog::connect(host, site));
     let cluster = site.cluster.clone();
     let server = Server::start(host, cluster.clone(), id, Arc::new(disk), ledger.clone()).await?;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::net::Ipv6Addr;
 
-use crate::Cluster;
 use crate::cluster::ServerConfig;
+use crate::{Cluster, ServerId};
 
 /// The first slip in `cluster`, and what to do about it.
 pub(crate) fn typo_in(cluster: &Cluster) -> Option<String> {
@@ -64,6 +64,15 @@ impl Cluster {
         let is_local =
             ["localhost", "127.0.0.1", "[::1]"].iter().any(|own| hosts.contains_key(*own));
         is_local || hosts.len() == 1
+    }
+
+    /// The servers that the text of their addresses puts on the machine of server `id`, which is among them.
+    pub fn servers_on_machine_of(&self, id: ServerId) -> Vec<&ServerConfig> {
+        if self.is_on_one_machine() {
+            return self.servers.iter().collect();
+        }
+        let has_it = |servers: &Vec<&ServerConfig>| servers.iter().any(|server| server.id == id);
+        servers_by_host(self).into_values().find(has_it).unwrap_or_default()
     }
 }
 
