@@ -23,7 +23,7 @@ use sheaf_net::os::{stack_size, thread_builder};
 use crate::copies::Copies;
 use crate::fresh_pages::fresh_pages;
 use crate::log::log_error;
-use crate::memory::{Borrowed, Region};
+use crate::memory::{Borrowed, Region, Span};
 use crate::unwind::catch_panic;
 
 /// The copies in a snapshot begin at multiples of this, which suits every type and the processor's
@@ -210,13 +210,15 @@ unsafe fn copy_cells(original: Region, block: Option<&mut Block>, copy: Region) 
     let from = unsafe { std::slice::from_raw_parts(original.pointer(), original.length) };
     let to = Borrowed { start: copy.start };
     let Some(block) = block.filter(|block| block.bytes_inside_halo().is_some()) else {
-        return to.write_past_cache(0, from);
+        return to.write_all([Span { position: 0, bytes: from }]);
     };
     let mut copied = 0;
-    for (row, position) in block.rows(0, 0).pieces() {
-        to.write_past_cache(copied, &from[position as usize..][..row.length as usize]);
+    to.write_all(block.rows(0, 0).pieces().map(|(row, position)| {
+        let bytes = &from[position as usize..][..row.length as usize];
+        let span = Span { position: copied, bytes };
         copied += row.length;
-    }
+        span
+    }));
     block.drop_halo();
 }
 

@@ -44,6 +44,7 @@ mod member;
 mod memory;
 mod pace;
 mod paging;
+mod past_cache;
 mod past_calls;
 mod permits;
 mod pinned;

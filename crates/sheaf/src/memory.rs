@@ -7,11 +7,13 @@
 
 use std::sync::Arc;
 
+use crate::past_cache::{self, Copier};
+
 /// Tiny, unsorted pieces each miss the processor's cache, so each is prefetched this many copies ahead.
 const AHEAD: usize = 16;
 
 /// Bytes of the library's own, and the position in a rank's memory of their counterpart.
-#[derive(Debug)]
+#[derive(Debug, Clone, Copy)]
 pub struct Span<B> {
     /// One of the positions in the call's [table](sheaf_core::table::Table), or one within such a piece.
     pub position: u64,
@@ -98,48 +100,29 @@ impl Borrowed {
     fn at(&self, position: u64) -> *mut u8 {
         std::ptr::with_exposed_provenance_mut(self.start + position as usize)
     }
-}
 
-#[cfg(target_arch = "x86_64")]
-impl Borrowed {
+    #[cfg(target_arch = "x86_64")]
     fn prefetch(&self, position: u64) {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
         // SAFETY: a prefetch has no effect on the program, whatever its address.
         unsafe { _mm_prefetch::<_MM_HINT_T0>(self.at(position).cast()) }
     }
 
-    /// An ordinary store first fetches the line of memory that it is about to overwrite.
-    #[inline(always)]
-    pub fn write_past_cache(&self, position: u64, from: &[u8]) {
-        use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
-        const LINE: usize = 64;
-        /// A shorter piece does not pay for its fence.
-        const LEAST: usize = 4 << 10;
-
-        if from.len() < LEAST {
-            return self.write(position, from);
-        }
-        let (head, rest) = from.split_at(self.at(position).addr().wrapping_neg() % LINE);
-        let (lines, tail) = rest.split_at(rest.len() / LINE * LINE);
-        self.write(position, head);
-        self.write(position + (head.len() + lines.len()) as u64, tail);
-        let to = self.at(position + head.len() as u64).cast::<__m128i>();
-        // SAFETY: as for `write`. `to` is aligned, and the fence comes before any other access.
-        unsafe {
-            for (index, word) in lines.chunks_exact(size_of::<__m128i>()).enumerate() {
-                _mm_stream_si128(to.add(index), _mm_loadu_si128(word.as_ptr().cast()));
-            }
-            _mm_sfence();
-        }
-    }
-}
-
-#[cfg(not(target_arch = "x86_64"))]
-impl Borrowed {
+    #[cfg(not(target_arch = "x86_64"))]
     fn prefetch(&self, _position: u64) {}
 
-    pub fn write_past_cache(&self, position: u64, from: &[u8]) {
-        self.write(position, from);
+    /// Writes `spans` that will not be read soon. No two may share a byte of the memory.
+    #[inline(always)]
+    pub fn write_all<'a>(&self, spans: impl IntoIterator<Item = Span<&'a [u8]>>) {
+        let mut copier = Copier::default();
+        for Span { position, bytes } in spans {
+            if bytes.len() < past_cache::LEAST {
+                self.write(position, bytes);
+            } else {
+                // SAFETY: as for `write`.
+                unsafe { copier.copy(bytes, self.at(position)) }
+            }
+        }
     }
 }
 
@@ -182,26 +165,15 @@ impl Source for Borrowed {
     }
 
     fn give(&self, batch: &[Span<&[u8]>]) -> Result<(), String> {
-        for (index, span) in batch.iter().enumerate() {
+        self.write_all(batch.iter().enumerate().map(|(index, span)| {
             batch.get(index + AHEAD).inspect(|soon| self.prefetch(soon.position));
-            self.write_past_cache(span.position, span.bytes);
-        }
+            *span
+        }));
         Ok(())
     }
 
     fn infallible(&self) -> Option<&dyn RankMemory> {
         Some(self)
-    }
-}
-
-#[test]
-fn a_write_past_the_cache_changes_just_its_bytes_at_any_alignment() {
-    for (position, length) in (0..70).zip((4090..).step_by(3)) {
-        let from: Vec<_> = (0..length).map(|at| (at % 251) as u8 + 1).collect();
-        let mut bytes = vec![0; 5000];
-        let memory = Borrowed { start: bytes.as_mut_ptr().expose_provenance() };
-        memory.write_past_cache(position as u64, &from);
-        assert!(bytes == [vec![0; position], from, vec![0; 5000 - position - length]].concat());
     }
 }
 
