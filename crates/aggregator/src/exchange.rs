@@ -18,7 +18,13 @@ use sheaf_net::{Buffer, Bulk, Permit};
 
 use crate::nodes::wrong_length;
 use crate::pipeline::few_at_a_time;
+use crate::resources::Resources;
 use crate::walker::Walker;
+
+/// The most stripes in a parcel of a load. Each parcel wakes its leader twice, and its ranks.
+const STRIPES_DELIVERED: usize = 2;
+/// If more of a parcel's pieces than this fit in a stripe, they cost less to copy together than to send apart.
+const SHORT_PIECES_IN_STRIPE: usize = 512;
 
 impl Walker {
     /// What the ranks of this process's node hold of `window`, if anything.
@@ -66,7 +72,8 @@ impl Walker {
             Ok((self.pull(parcel.source, share, packed).await?, parcel))
         };
         let place = |(packed, parcel): (Buffer, Parcel)| parcel.place(&packed, &mut buffer);
-        few_at_a_time(self.parcels(window).map(pull), place).await?;
+        let parcels = self.parcels(window, most_in_packet(&self.resources.cluster));
+        few_at_a_time(parcels.map(pull), place).await?;
         Ok(buffer)
     }
 
@@ -78,7 +85,7 @@ impl Walker {
         bytes: Bytes,
     ) -> Result<(), AggregatorError> {
         if let Some((source, share)) = self.whole_parcel(window) {
-            return self.deliver(source, share, bytes).await;
+            return self.deliver(source, share, vec![bytes]).await;
         }
         let to_home = async {
             let (Some(home), Some(share)) = (self.home, home_share) else { return Ok(()) };
@@ -89,12 +96,23 @@ impl Walker {
             Ok(())
         };
         let deliver = async |parcel: Parcel| {
-            let mut packed = self.resources.memory.transit.buffer(parcel.bytes).await?;
-            parcel.gather(&bytes, &mut packed);
-            let share = Share::packed(self.attempt, &parcel.ranks);
-            self.deliver(parcel.source, share, packed.freeze()).await
+            let parts = self.parts_of(&parcel, &bytes).await?;
+            self.deliver(parcel.source, Share::packed(self.attempt, &parcel.ranks), parts).await
         };
-        try_join(to_home, few_at_a_time(self.parcels(window).map(deliver), drop)).await.map(drop)
+        let parcels =
+            self.parcels(window, STRIPES_DELIVERED * self.resources.cluster.stripe as usize);
+        try_join(to_home, few_at_a_time(parcels.map(deliver), drop)).await.map(drop)
+    }
+
+    /// The bytes of `parcel`, in order. Long pieces are sent from where they lie in the `window`.
+    async fn parts_of(&self, parcel: &Parcel, window: &Bytes) -> Result<Vec<Bytes>, NoMemory> {
+        let Resources { cluster, memory, .. } = &*self.resources;
+        if let Some(pieces) = parcel.long_pieces(cluster.stripe as usize / SHORT_PIECES_IN_STRIPE) {
+            return Ok(pieces.into_iter().map(|piece| window.slice(piece)).collect());
+        }
+        let mut packed = memory.transit.buffer(parcel.bytes).await?;
+        parcel.gather(window, &mut packed);
+        Ok(vec![packed.freeze()])
     }
 
     /// The source in another process that holds all of `window`, and its share, if that can be sent.
@@ -104,9 +122,12 @@ impl Walker {
         (!share.has_tiny_places(self.resources.cluster.stripe)).then_some((source, share))
     }
 
-    /// What the other nodes hold of `window`, rank after rank.
-    fn parcels<'a>(&self, window: &'a Window) -> impl Iterator<Item = Parcel> + Send + use<'a> {
-        let limit = most_in_packet(&self.resources.cluster);
+    /// What the other nodes hold of `window`, rank after rank, in parcels of `limit` bytes at most.
+    fn parcels<'a>(
+        &self,
+        window: &'a Window,
+        limit: usize,
+    ) -> impl Iterator<Item = Parcel> + Send + use<'a> {
         window.parcels(self.home, limit, self.resources.host.random())
     }
 
@@ -184,11 +205,11 @@ impl Walker {
         &self,
         source: usize,
         share: Share,
-        bytes: Bytes,
+        parts: Vec<Bytes>,
     ) -> Result<(), AggregatorError> {
         let node = self.holders[source];
         let given = share.bytes();
-        let deliver = || self.nodes.ask(node, Deliver(share.clone()), vec![bytes.clone()]);
+        let deliver = || self.nodes.ask(node, Deliver(share.clone()), parts.clone());
         self.nodes.patiently(self.patience, deliver).await?;
         self.count(node, given, 0);
         Ok(())

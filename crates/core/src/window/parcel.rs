@@ -109,6 +109,18 @@ impl Parcel {
         }
     }
 
+    /// The range of the window that each of its pieces has, if they have so many bytes at `least` on average.
+    pub fn long_pieces(&self, least: usize) -> Option<Vec<Range<usize>>> {
+        let count_of = |(places, covered): &(Arc<Extents>, _)| places.count_within(*covered);
+        let count: usize = self.places.iter().map(count_of).sum();
+        if count * least > self.bytes {
+            return None;
+        }
+        let mut pieces = Vec::with_capacity(count);
+        self.for_each_piece(|_, placed| pieces.push(placed));
+        Some(pieces)
+    }
+
     /// Copies the parcel's bytes to their places in the window.
     pub fn place(&self, parcel: &[u8], window: &mut [u8]) {
         self.for_each_piece(|packed, placed| window[placed].copy_from_slice(&parcel[packed]));
