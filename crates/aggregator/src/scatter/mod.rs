@@ -16,7 +16,7 @@ use sheaf_core::band::Band;
 use sheaf_core::image::{Entry, Segment};
 use sheaf_core::message::aggregator::{AggregatorError, Cell, Done};
 use sheaf_core::message::post::{Content, Letter, Offer, Pass, Reply, Wanted};
-use sheaf_core::scatter::{Dab, Groups, KEEPERS, Offered, Offers, Pages, Survey};
+use sheaf_core::scatter::{Dab, Groups, KEEPERS, Offered, Offers, Pages, Survey, joined};
 use sheaf_core::{AttemptId, NodeId, Status};
 use sheaf_net::{Budget, JoinHandle, Permit, Step};
 use sheaf_store::{Excerpt, SegmentReader, StoredWindow};
@@ -96,7 +96,7 @@ impl Scattering {
         let mut pipeline = Pipeline::new(host, Overlap::BY_BUDGET);
         let mut ahead = VecDeque::new();
         for (band, segment) in segments_of(cell) {
-            let mut entries = self.entries(band, segment).await?;
+            let mut entries = joined(&self.resources.cluster, self.entries(band, segment).await?);
             // Otherwise all nodes would ask the same keeper at the same time.
             let first = host.random() as usize % entries.len().max(1);
             entries.rotate_left(first);

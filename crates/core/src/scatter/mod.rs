@@ -13,6 +13,7 @@
 //!   one, which is why ranks refuse those of an earlier [`Pass`](crate::message::post::Pass).
 
 mod groups;
+mod joining;
 mod letters;
 mod marks;
 mod offers;
@@ -25,6 +26,7 @@ mod tests;
 mod wants;
 
 pub use groups::{Groups, straight_peers};
+pub use joining::joined;
 pub use letters::{Batch, Batches};
 pub use marks::Marks;
 pub use offers::{Dab, Offered, Offers};
