@@ -14,6 +14,12 @@ use crate::{ByteRange, Cluster, NodeId};
 /// Reading by ranges fetches less than a block of checksums from each segment, if there are this many
 /// times more at one offset than a node has straight peers.
 const SEGMENTS_PER_PEER: u64 = 8;
+/// Among few nodes, a restart is scattered only if each has so many groups to read,
+const GROUPS_WORTH_SURVEY: u64 = 8;
+/// and fewer than so many of its pieces fit in a stripe, since each costs more than by ranges,
+const SHORT_PIECES_IN_STRIPE: u64 = 512;
+/// and more than this part of its bytes would otherwise go from one node to another.
+const EXCHANGED_PART: u64 = 3;
 /// Relays spare so few nodes no link.
 const FEW_NODES: usize = 4;
 /// A page has at least one piece for every so many bytes of a stripe, since each page costs every node a
@@ -44,7 +50,9 @@ pub fn suits(cluster: &Cluster, image: &Manifest, cells: &[(ByteRange, CellStats
     let repeated = |band: &Band| band.ranges().len().saturating_sub(1) * band.members().count();
     wanted > cluster.group_bytes()
         && image.layers.len() <= MAX_LAYERS
-        && (is_finely_interleaved(cluster, image) || has_many_readers(cluster, cells))
+        && (is_finely_interleaved(cluster, image)
+            || has_many_readers(cluster, cells)
+            || spares_exchange(cluster, image, cells))
         && image.bands().map(repeated).sum::<usize>() <= MAX_REPEATED
 }
 
@@ -100,6 +108,20 @@ pub fn plan(
 fn has_many_readers(cluster: &Cluster, cells: &[(ByteRange, CellStats)]) -> bool {
     let few = straight_peers(cluster).max(FEW_NODES);
     cluster.aggregators_in_job && cells.iter().any(|(_, it)| it.nodes.iter().nth(few).is_some())
+}
+
+/// Whether scattering is worth its round trips even among few nodes. A range has bytes for many of them, and is put
+/// together from many segments. A part of one segment is often wanted by one node, and is sent as it was read.
+fn spares_exchange(cluster: &Cluster, image: &Manifest, cells: &[(ByteRange, CellStats)]) -> bool {
+    let sum = |of: fn(&CellStats) -> u64| cells.iter().map(|(_, stats)| of(stats)).sum::<u64>();
+    let bytes = sum(|stats| stats.bytes);
+    let at_home = sum(|stats| stats.top.first().map_or(0, |(_, bytes)| *bytes));
+    cluster.aggregators_in_job
+        && image.is_interleaved()
+        && bytes / cluster.aggregators.len().max(1) as u64
+            >= GROUPS_WORTH_SURVEY * cluster.group_bytes()
+        && bytes / sum(|stats| stats.pieces).max(1) >= cluster.stripe / SHORT_PIECES_IN_STRIPE
+        && at_home < bytes - bytes / EXCHANGED_PART
 }
 
 fn is_finely_interleaved(cluster: &Cluster, image: &Manifest) -> bool {
