@@ -18,11 +18,11 @@ use crate::{ByteRange, Cluster, NodeId};
 /// Reading by ranges fetches less than a block of checksums from each segment, if there are this many
 /// times more at one offset than a node has straight peers.
 const SEGMENTS_PER_PEER: u64 = 8;
-/// Among few nodes, a restart is scattered only if each has so many groups to read,
-const GROUPS_WORTH_SURVEY: u64 = 8;
-/// and fewer than so many of its pieces fit in a stripe, since each costs more than by ranges,
-const SHORT_PIECES_IN_STRIPE: u64 = 512;
-/// and more than this part of its bytes would otherwise go from one node to another.
+/// With fewer groups than this for each of a few nodes, scattering spares little more time than its surveys take.
+const GROUPS_WORTH_SURVEYS: u64 = 4;
+/// If more pieces than this fit in a stripe, their letters cost more than scattering among few nodes spares.
+const SHORT_PIECES_IN_STRIPE: u64 = 2048;
+/// Reading by ranges does as well if no more than this part of the bytes goes from one node to another.
 const EXCHANGED_PART: u64 = 3;
 /// Relays spare so few nodes no link.
 const FEW_NODES: usize = 4;
@@ -157,13 +157,13 @@ fn has_many_readers(cluster: &Cluster, cells: &[(ByteRange, CellStats)]) -> bool
 /// together from many segments. A part of one segment is often wanted by one node, and is sent as it was read.
 fn spares_exchange(cluster: &Cluster, image: &Manifest, cells: &[(ByteRange, CellStats)]) -> bool {
     let sum = |of: fn(&CellStats) -> u64| cells.iter().map(|(_, stats)| of(stats)).sum::<u64>();
-    let bytes = sum(|stats| stats.bytes);
+    let (bytes, pieces) = (sum(|stats| stats.bytes), sum(|stats| stats.pieces));
     let at_home = sum(|stats| stats.top.first().map_or(0, |(_, bytes)| *bytes));
+    let for_each_node = bytes / cluster.aggregators.len().max(1) as u64;
     cluster.aggregators_in_job
         && image.is_interleaved()
-        && bytes / cluster.aggregators.len().max(1) as u64
-            >= GROUPS_WORTH_SURVEY * cluster.group_bytes()
-        && bytes / sum(|stats| stats.pieces).max(1) >= cluster.stripe / SHORT_PIECES_IN_STRIPE
+        && for_each_node >= GROUPS_WORTH_SURVEYS * cluster.group_bytes()
+        && bytes / pieces.max(1) >= cluster.stripe / SHORT_PIECES_IN_STRIPE
         && at_home < bytes - bytes / EXCHANGED_PART
 }
 

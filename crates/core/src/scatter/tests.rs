@@ -300,6 +300,23 @@ fn few_writers_little_data_and_tiny_pieces_are_read_by_ranges() {
 }
 
 #[test]
+fn few_nodes_scatter_only_what_is_large_and_would_be_exchanged() {
+    let image = Manifest::of([vec![gathered(4)]]);
+    let shared = |count, pieces, at_home| {
+        let mut cells = cells(0..count, pieces);
+        cells.iter_mut().for_each(|(_, stats)| stats.top = vec![(NodeId(1), at_home)]);
+        cells
+    };
+    assert!(suits(&job(4), &image, &shared(16, 800, 2 * MIB)));
+    assert!(!suits(&job(4), &image, &shared(15, 800, 2 * MIB)), "too little");
+    assert!(!suits(&job(4), &image, &shared(16, 20_000, 2 * MIB)), "short pieces");
+    assert!(!suits(&job(4), &image, &shared(16, 800, 7 * MIB)), "one node wants most");
+    assert!(!suits(&cluster(10, 4), &image, &shared(16, 800, 2 * MIB)), "separate aggregators");
+    let of_one_node = Manifest::of([vec![gathered(1)]]);
+    assert!(!suits(&job(4), &of_one_node, &shared(16, 800, 2 * MIB)), "stored in file order");
+}
+
+#[test]
 fn many_writers_that_do_not_interleave_are_read_by_ranges() {
     let side_by_side = gathered(32).map_segments(|it| {
         segment(it.id.serial, ByteRange::at(u64::from(it.id.serial) * 2 * MIB, 2 * MIB), 2 * MIB)
