@@ -27,6 +27,10 @@ const IMPOSSIBLE_ZEROS: usize = 8 << 20;
 
 /// The files that one reader keeps open. Each may take two descriptors.
 const OPEN_FILES: usize = 16;
+/// A task's windows read from all segments of a band in turn. With room for fewer, each read would open a file.
+const MOST_OPEN_IN_TASK: usize = 64;
+/// A task's reader has that room only within this part of all the files that its process may open.
+const TASK_PART_OF_FILES: usize = 32;
 
 struct FolderReader {
     folder: Folder,
@@ -55,21 +59,32 @@ fn blocks_around(stored: &FileSpan, span: ByteRange) -> ByteRange {
 impl Folder {
     /// A reader of the objects in `dir`, in either format.
     pub fn reader(&self, dir: &str) -> Arc<dyn SegmentReader> {
-        self.new_reader(dir, false)
+        self.new_reader(dir, false, OPEN_FILES)
+    }
+
+    /// As [`Self::reader`], for one of an aggregator's few tasks.
+    pub(super) fn reader_for_task(&self, dir: &str) -> Arc<dyn SegmentReader> {
+        let affordable = self.files.most_open_files() / TASK_PART_OF_FILES;
+        self.new_reader(dir, false, affordable.clamp(OPEN_FILES, MOST_OPEN_IN_TASK))
     }
 
     /// As [`Self::reader`], for reads that are to show what is stored. The page cache may have good
     /// bytes for a file that has rotted beneath it.
     pub fn uncached_reader(&self, dir: &str) -> Arc<dyn SegmentReader> {
-        self.new_reader(dir, true)
+        self.new_reader(dir, true, OPEN_FILES)
     }
 
-    fn new_reader(&self, dir: &str, is_uncached: bool) -> Arc<dyn SegmentReader> {
+    fn new_reader(
+        &self,
+        dir: &str,
+        is_uncached: bool,
+        open_files: usize,
+    ) -> Arc<dyn SegmentReader> {
         Arc::new(FolderReader {
             folder: self.clone(),
             dir: dir.into(),
             is_uncached,
-            open: RecentlyUsed::new(OPEN_FILES),
+            open: RecentlyUsed::new(open_files),
             kept: Mutex::default(),
             is_long_lived: AtomicBool::new(false),
             traffic: AtomicU64::new(0),

@@ -31,7 +31,7 @@ impl Storage for Folder {
         _: BTreeSet<ServerId>,
         _: OthersWait,
     ) -> Arc<dyn SegmentReader> {
-        Self::reader(self, dir)
+        self.reader_for_task(dir)
     }
 
     fn writer(&self, object: ObjectId, options: WriteOptions) -> Arc<dyn SegmentWriter> {

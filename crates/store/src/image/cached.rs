@@ -13,7 +13,7 @@ use super::{EntryRange, Image, Output, indexes, slices_meeting};
 use crate::SegmentReader;
 
 /// The most memory that the entries of one window may take.
-const MAX_FOOTPRINT: usize = 512 << 10;
+const MAX_FOOTPRINT: usize = 2 << 20;
 /// A read takes this part of a stripe, so that its bytes are still in the core's cache when they are copied.
 const READS_A_STRIPE: u64 = 2;
 
