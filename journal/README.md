@@ -40,6 +40,8 @@ Older entries use words that the code has since dropped:
 | [scattering](scattering.md) | A restart on another grid reads each segment once, and scatters it |
 | [one-restart](one-restart.md) | A restart reads each byte on the node that wants most of it, in tasks that get smaller |
 | [sheets](sheets.md) | A node that wants nearly all of a range reads it as it lies, and merges no lists |
+| [few-nodes](few-nodes.md) | A large restart among a few nodes is scattered too, and the others copy less |
+| [past-the-cache](past-the-cache.md) | Each thread times its copies, and bypasses the cache only if that is faster |
 | [deputies](deputies.md) | The root gives its tasks through a deputy for each group of nodes |
 | [one-checksum](one-checksum.md) | A server sums each byte once |
 | [tiny-pieces](tiny-pieces.md) | Piece lists are compact, and one that is repeated is not sent again |

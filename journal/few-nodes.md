@@ -1,0 +1,69 @@
+# A restart on another grid, among a few nodes
+
+## The problem
+
+In memory, on one machine that plays six or eight nodes, a restart on another grid took 2.3 to 2.6 times as long as `--method plain`. The aim was 1.5.
+
+The first guess was that the pipeline waits. It does not: 26 to 28 of the 32 virtual cores were busy. So the time is that of the work for each byte, and only less work shortens it.
+
+| passes over a byte | copies | checksums | ciphers | processor s/GB, measured |
+| --- | ---: | ---: | ---: | ---: |
+| a folder, `plain` | 2 | 0 | 0 | 1.5 |
+| by ranges: read 1.11 times, put into a window, and 76% packed and sent to another node | 6.2 | 2.6 | 1.5 | 4.0 |
+| scattered: read once, into a slot, and 4% sent | 2.1 | 1.1 | 0.1 | 2.1 |
+| servers, `plain`: one hop | 5 | 2 | 2 | 3.3 |
+| servers, through separate aggregators: two hops | 10 | 4 | 4 | 7.2 |
+
+A cell is a range of the file, and every node wants some of it. A part of one rank's segment is mostly wanted by one node, if both grids are made of blocks.
+[Scattering](one-restart.md) finds that node, but was used only with more than 16 nodes. That threshold had been set before surveys existed.
+
+## What each change gains
+
+An idle machine of 32 virtual cores (Zen 3) ran `sheaf bench --saves 1` with the `quick` profile, and settings for trials chose the code in turn. Each figure is one restart, in milliseconds. There are 32 ranks unless a row says otherwise.
+
+### Scattering among few nodes
+
+| | by ranges | scattered | bytes between nodes for each restored |
+| --- | --- | --- | --- |
+| `cirrus`, 6 nodes: 6 GB | 1,013, 989 | **621, 628** | 0.76 to 0.04 |
+| 1.2 GB | 299, 311, 301 | **220, 210, 219** | 0.79 to 0.04 |
+| 200 MB | 71, 66, 69 | **58, 58, 49** | 0.78 to 0.11 |
+| 60 MB | 245, 39, 39 | 35, 34, 31 | 0.79 to 0.12 |
+| 2 GB on the disk | 798, 838 | **619, 575** | 0.77 to 0.03 |
+| 2 GB after three saves of 2% | 371, 365 | **282, 263** | 0.77 to 0.10 |
+| 4 GB, 24 ranks shuffled over 12 nodes | 744 | **449** | 0.88 to 0.07 |
+| 4 GB on 19 servers, 8 nodes | 1,121 | **761** | 0.81 to 0.04 |
+| records of 1,000 bytes, 2 GB | 563, 546 | **374, 366** | 0.84 to 0.04 |
+| `holes`, 3 GB, 16 ranks on 4 nodes | 931 | **723** | 0.75 to 0.45 |
+| `holes`, 2 GB, 2 nodes | 1,212, 1,129 | **906, 906** | 0.50 to 0.30 |
+| `skewed`, 3 GB, 4 nodes | **804, 843** | 908, 911 | 0.64 to 0.41 |
+| `skewed`, 4 GB on servers, 8 nodes | 1,300 | 1,057 | 0.83 to 0.84 |
+| `mixed`, 3 GB, 6 nodes | **1,425, 1,417** | 1,610, 1,622 | 0.86 to 0.44 |
+| `cirrus`, 4 GB, 4 separate aggregators | **1,076, 1,123** | 1,362, 1,340 | 0.88 to 0.50 |
+
+So a restart among few nodes is now scattered if its aggregators are in the job, each node has four groups on average, pieces have 512 bytes, and no node wants two thirds of the cells' bytes.
+The bench's `records` keep their size on the other grid, which suits scattering unusually well. `holes` has no such order.
+
+### The others
+
+| change | before | after |
+| --- | --- | --- |
+| A parcel's long pieces are sent from the window, and not copied together first. 4 GB through separate aggregators | 1,190, 1,178, 1,149 | 1,050, 1,079, 1,043 |
+| and a parcel of a load has 2 MiB, in place of 512 KiB | | 1,002, 1,062, 1,045, with 0.8 processor seconds less in the ranks |
+| A scatter joins a file's entries of 512 KiB, up to 4 MiB. 6 GB on 6 nodes | 612, 638, with 14.3 processor seconds | 667, 600, with 12.5. Up to 2 MiB: 593, 590, with 13.0 |
+
+## What did not help
+
+| | |
+| --- | --- |
+| less memory for windows and parcels, so that they stay in the cache | 1,155 and 1,217 ms with 32 and 16 MiB, against 949 and 937 |
+| sealing 256 KiB for each write, in place of 64 | 3 to 8% through separate aggregators, and nothing in `mixed`. No budget knows of those bytes, and an aggregator has hundreds of links |
+| offering six entries ahead, in place of two | 610 and 615 ms |
+| each node reads for itself whatever blocks it needs | not built. In the bench's grid it would read each byte about twice, which only a folder in memory can afford |
+
+## What is left
+
+- **The kernel's lock on its lists of pages.** The first read of a page of tmpfs moves it to the active list. Once entries were joined, that lock took 3.7 of 12.4 processor seconds, and 1.5 before.
+  It holds every reader to about 16.7 GB/s, `plain` too. That is why joining spares processor time and no wall time here.
+- **Separate aggregators cannot reach 1.5** on one machine. Each byte is sealed, sent, received and opened twice, where `plain` does that once, and both keep all cores busy.
+- **`mixed`** reads 5 GB for its 3, in 8.4 million pieces, and two ranks take four fifths. `plain` reads 3 GB in equal parts.
