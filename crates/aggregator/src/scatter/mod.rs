@@ -16,7 +16,7 @@ use sheaf_core::band::Band;
 use sheaf_core::image::{Entry, Segment};
 use sheaf_core::message::aggregator::{AggregatorError, Cell, Done};
 use sheaf_core::message::post::{Clearing, Content, Letter, Offer, Pass, Reply, Wanted};
-use sheaf_core::scatter::{Dab, Groups, KEEPERS, Offered, Offers, Pages, Portion, Survey, joined};
+use sheaf_core::scatter::{Dab, Groups, KEEPERS, Offered, Offers, Pages, Survey, joined};
 use sheaf_core::{AttemptId, NodeId, Status};
 use sheaf_net::{Budget, JoinHandle, Permit, Step};
 use sheaf_store::{Excerpt, SegmentReader, StoredWindow};
@@ -67,42 +67,27 @@ impl Scattering {
 
     /// Finds out who wants most of the image of `cell` within `pages`, in portions of `grain` bytes.
     pub async fn survey(
-        self: Arc<Self>,
+        &self,
         cell: &Cell,
         grain: u64,
         pages: &Pages,
     ) -> Result<Done, AggregatorError> {
-        let Resources { host, cluster, memory, .. } = &*self.resources;
+        let Resources { cluster, memory, .. } = &*self.resources;
         let indexes = &Budget::new((memory.plan.index_stripes * cluster.stripe) as usize);
         let mut surveys = Vec::new();
         for (band, segment) in segments_of(cell) {
-            let task = self.clone();
             surveys.push(async move {
                 let room = indexes.reserve(segment.index.length() as usize * INDEX_EXPANSION).await;
-                let (band, segment, pages) = (band.clone(), segment.clone(), pages.clone());
-                // No byte is read until the last survey has ended, so they use all cores.
-                host.task(task.survey_segment(band, segment, grain, pages, room)).await
+                let mut survey = Survey::of(&self.entries(band, segment).await?, band, grain);
+                drop(room);
+                self.ask(survey.offers(pages)).await?.iter().for_each(|(_, it)| survey.take(it));
+                self.counter.note_progress(segment.index.length());
+                Ok(survey.finish(segment.id))
             });
         }
         let mut portions = Vec::new();
         few_at_a_time(surveys.into_iter(), |found| portions.extend(found)).await?;
         Ok(Done { portions, ..self.finish() })
-    }
-
-    /// As [`Self::survey`], for one `segment`, whose index has its `room`.
-    async fn survey_segment(
-        self: Arc<Self>,
-        band: Band,
-        segment: Arc<Segment>,
-        grain: u64,
-        pages: Pages,
-        room: Permit,
-    ) -> Result<Vec<Portion>, AggregatorError> {
-        let mut survey = Survey::of(&self.entries(&band, &segment).await?, &band, grain);
-        drop(room);
-        self.ask(survey.offers(&pages)).await?.iter().for_each(|(_, it)| survey.take(it));
-        self.counter.note_progress(segment.index.length());
-        Ok(survey.finish(segment.id).collect())
     }
 
     /// Gives the ranks what they want of the image of `cell`, within `pages`.
@@ -293,7 +278,7 @@ impl Scattering {
     }
 }
 
-fn segments_of(cell: &Cell) -> Vec<(&Band, &Arc<Segment>)> {
+fn segments_of(cell: &Cell) -> Vec<(&Band, &Segment)> {
     let bands = cell.image.bands();
-    bands.flat_map(|band| band.members().map(move |member| (band, &member.segment))).collect()
+    bands.flat_map(|band| band.members().map(move |member| (band, &*member.segment))).collect()
 }
