@@ -154,8 +154,14 @@ pub enum Scenario {
     LostServer,
     /// As `LostServer`, where every disk has a long queue.
     LongQueues,
+    /// One node ends a long save long after the others. A lost server or a stalled disk must add little.
+    Tail,
+    /// As `Tail`, with four times the machines.
+    WideTail,
     /// A large save on machines of uneven speed, with at most one routine fault. All must end together.
     Uneven,
+    /// A large restart on another grid, beside nodes that are slow in turn. The servers must seldom be idle.
+    Waves,
     /// As `Uneven`, with four times the bytes: a sixteenth of Cirrus-9.
     UnevenLong,
     /// As `Uneven`, with four times the machines, so that a writer knows only some of the servers.
@@ -432,9 +438,11 @@ pub fn simulate(
             cluster = world::plain_cluster(4, 2, 1, 4096)
         }
         _ if has_long_calls => cluster = scripted::long_calls::cluster(&rng),
+        Scenario::Tail | Scenario::WideTail => cluster = scripted::tail::cluster(scenario),
         Scenario::CutLink => cluster = scripted::cut_link::cluster(),
         Scenario::Crawling => cluster = scripted::crawling::cluster(&rng),
         Scenario::SilentNode => cluster = scripted::silent_node::cluster(&rng),
+        Scenario::Waves => cluster = scripted::waves::cluster(),
         _ => {}
     }
     let needs_aggregators = matches!(
