@@ -34,6 +34,7 @@ An idle machine of 32 virtual cores (Zen 3) ran `sheaf bench --saves 1` with the
 | 4 GB, 24 ranks shuffled over 12 nodes | 744 | **449** | 0.88 to 0.07 |
 | 4 GB on 19 servers, 8 nodes | 1,121 | **761** | 0.81 to 0.04 |
 | records of 1,000 bytes, 2 GB | 563, 546 | **374, 366** | 0.84 to 0.04 |
+| records of 600 bytes, 1 GB | 398, 380 | **264, 272** | 0.84 to 0.05 |
 | `holes`, 3 GB, 16 ranks on 4 nodes | 931 | **723** | 0.75 to 0.45 |
 | `holes`, 2 GB, 2 nodes | 1,212, 1,129 | **906, 906** | 0.50 to 0.30 |
 | `skewed`, 3 GB, 4 nodes | **804, 843** | 908, 911 | 0.64 to 0.41 |
@@ -51,6 +52,9 @@ The bench's `records` keep their size on the other grid, which suits scattering 
 | A parcel's long pieces are sent from the window, and not copied together first. 4 GB through separate aggregators | 1,190, 1,178, 1,149 | 1,050, 1,079, 1,043 |
 | and a parcel of a load has 2 MiB, in place of 512 KiB | | 1,002, 1,062, 1,045, with 0.8 processor seconds less in the ranks |
 | A scatter joins a file's entries of 512 KiB, up to 4 MiB. 6 GB on 6 nodes | 612, 638, with 14.3 processor seconds | 667, 600, with 12.5. Up to 2 MiB: 593, 590, with 13.0 |
+| A task keeps up to 64 files open, in place of 16. With 32 segments, each read had opened its file. `mixed`, 3 GB | 1,415, 1,406, 1,377, with 28.7 processor seconds | 2,453, 1,372, 1,355, with 26.6 |
+| A window in memory is read by one thread if its entries take 2 MiB, in place of 512 KiB. The same case | the same | 1,319, 1,278, 1,326, with 25.6 |
+| both of those | the same | 1,350, 1,323, 1,291, with 24.3 |
 
 ## What did not help
 
@@ -58,6 +62,7 @@ The bench's `records` keep their size on the other grid, which suits scattering 
 | --- | --- |
 | less memory for windows and parcels, so that they stay in the cache | 1,155 and 1,217 ms with 32 and 16 MiB, against 949 and 937 |
 | sealing 256 KiB for each write, in place of 64 | 3 to 8% through separate aggregators, and nothing in `mixed`. No budget knows of those bytes, and an aggregator has hundreds of links |
+| surveying each segment in a task of its own | 635 and 585 ms, against 597 and 626. The commit "Survey segments side by side" has it |
 | offering six entries ahead, in place of two | 610 and 615 ms |
 | each node reads for itself whatever blocks it needs | not built. In the bench's grid it would read each byte about twice, which only a folder in memory can afford |
 

@@ -12,7 +12,7 @@ use crate::image::{Image, Layout, dealt, piece, scattered};
 use crate::resuming::rot_at;
 use crate::rig::*;
 
-/// One more than are read by ranges.
+/// One more than are read by ranges, if each has little.
 const WRITERS: usize = 17;
 /// So many that they relay for each other.
 const READERS: usize = 19;
@@ -74,8 +74,17 @@ fn read_columns_a_transposed_grid_and_a_header(rig: Rig, once: u64) {
 
 #[test]
 fn each_segment_is_read_by_the_node_that_wants_most_of_it() {
-    let rig = folder();
-    let writers = dealt(SIZE, WRITERS, RECORD);
+    read_what_one_writer_saved(folder(), WRITERS);
+}
+
+/// In memory, the writers' entries are short, and so are joined.
+#[test]
+fn a_few_nodes_that_have_much_exchange_as_little() {
+    read_what_one_writer_saved(Rig::folder_in("/dev/shm".as_ref(), Format::Segments, 2), 4);
+}
+
+fn read_what_one_writer_saved(rig: Rig, nodes: usize) {
+    let writers = dealt(SIZE, nodes, RECORD);
     let image = gather(&rig, &writers);
     // Each node wants all but the first eighth of every record of one writer.
     let mut readers = Layout::from_iter(writers.iter().rev().cloned());
