@@ -18,6 +18,12 @@ use crate::{ByteRange, Cluster, NodeId};
 /// Reading by ranges fetches less than a block of checksums from each segment, if there are this many
 /// times more at one offset than a node has straight peers.
 const SEGMENTS_PER_PEER: u64 = 8;
+/// With fewer groups than this for each of a few nodes, scattering spares little more time than its surveys take.
+const GROUPS_WORTH_SURVEYS: u64 = 4;
+/// If more pieces than this fit in a stripe, their letters cost more than scattering among few nodes spares.
+const SHORT_PIECES_IN_STRIPE: u64 = 2048;
+/// Reading by ranges does as well if no more than this part of the bytes goes from one node to another.
+const EXCHANGED_PART: u64 = 3;
 /// Relays spare so few nodes no link.
 const FEW_NODES: usize = 4;
 /// A page has at least one piece for every so many bytes of a stripe, since each page costs every node a
@@ -70,7 +76,9 @@ pub fn suits(cluster: &Cluster, image: &Manifest, cells: &[(ByteRange, CellStats
     let wanted: u64 = cells.iter().map(|(_, stats)| stats.bytes).sum();
     wanted > cluster.group_bytes()
         && image.layers.len() <= MAX_LAYERS
-        && (is_finely_interleaved(cluster, image) || has_many_readers(cluster, cells))
+        && (is_finely_interleaved(cluster, image)
+            || has_many_readers(cluster, cells)
+            || spares_exchange(cluster, image, cells))
 }
 
 /// Takes out those `cells` that have more pieces than a page may, and gives their parts, to be counted
@@ -145,6 +153,20 @@ fn riddled_bands(image: &Manifest) -> Vec<ByteRange> {
 fn has_many_readers(cluster: &Cluster, cells: &[(ByteRange, CellStats)]) -> bool {
     let few = straight_peers(cluster).max(FEW_NODES);
     cluster.aggregators_in_job && cells.iter().any(|(_, it)| it.nodes.iter().nth(few).is_some())
+}
+
+/// Whether scattering is worth its round trips even among few nodes. A range has bytes for many of them, and is put
+/// together from many segments. A part of one segment is often wanted by one node, and is sent as it was read.
+fn spares_exchange(cluster: &Cluster, image: &Manifest, cells: &[(ByteRange, CellStats)]) -> bool {
+    let sum = |of: fn(&CellStats) -> u64| cells.iter().map(|(_, stats)| of(stats)).sum::<u64>();
+    let (bytes, pieces) = (sum(|stats| stats.bytes), sum(|stats| stats.pieces));
+    let at_home = sum(|stats| stats.top.first().map_or(0, |(_, bytes)| *bytes));
+    let for_each_node = bytes / cluster.aggregators.len().max(1) as u64;
+    cluster.aggregators_in_job
+        && image.is_interleaved()
+        && for_each_node >= GROUPS_WORTH_SURVEYS * cluster.group_bytes()
+        && bytes / pieces.max(1) >= cluster.stripe / SHORT_PIECES_IN_STRIPE
+        && at_home < bytes - bytes / EXCHANGED_PART
 }
 
 fn is_finely_interleaved(cluster: &Cluster, image: &Manifest) -> bool {
