@@ -9,18 +9,20 @@
 //! | its flat image may have been edited | the time of the last write, which is no longer that in its mark |
 //! | a job or `sheaf verify` has met rot in it, or a file that is [unreadable](super::bad_medium) | a note in its directory |
 //!
-//! Whoever may not write there leaves his note in `.sheaf/damaged`.
+//! Whoever may not write there leaves his note beside that directory, which outlasts `.sheaf`, and in
+//! `.sheaf/damaged`, which needs no right to the file and which earlier versions read.
 //!
 //! No read depends on any of this. If a doubt is wrong, an older checkpoint is kept for longer.
 //!
 //! `touch`, `cp -r` and `rsync -a` put every image in doubt, and a job script may do that before each
 //! job. So such an image is read once another could expire for its sake, and is marked if it is whole.
 
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use futures::future::join;
 use sheaf_core::folder::{Condition, DAMAGED_DIR, Description, Format, Found, OWN_DIR, Stamp};
-use sheaf_core::folder::{damage_note, parse_damage_note, rot_note};
+use sheaf_core::folder::{damage_note, outer_rot_note, parse_damage_note, rot_note};
 use sheaf_core::records::{KeptCheckpoint, Numbers};
 use sheaf_core::timeouts::FOLDER_SLOWEST_LOOK;
 use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status};
@@ -137,19 +139,36 @@ impl Checkpoints {
             // There it is copied and removed with the checkpoint, and outlasts `.sheaf`.
             let dir = self.dir_of(number);
             let note = rot_note(&dir, attempt);
-            // People tidy empty files away. But an empty one is better than none, on a full disk.
-            let has_text = self.folder.write_token(&note, b"\n".to_vec()).await.is_ok();
-            if has_text || self.folder.write_note(&note).await.is_ok() {
+            let Err(refused) = self.write_rot_note(&note).await else {
                 return self.folder.sync_without_reserve(&dir).await;
-            }
+            };
+            let is_noted_outside = refused.kind() == ErrorKind::PermissionDenied
+                && self.write_rot_note(&self.outer_rot_path(number, attempt)).await.is_ok()
+                && self.folder.sync_without_reserve(&self.dir).await.is_ok();
             let path = damage_note(&self.file, number, attempt);
             let write = || self.folder.write_note(&path);
             let written = self.folder.write_first(DAMAGED_DIR, write).await;
-            written.map_err(self.folder.cannot("write", &path))
+            if is_noted_outside {
+                Ok(())
+            } else {
+                written.map_err(self.folder.cannot("write", &path))
+            }
         };
         // One that is closed to this user must not keep the rest from being noted.
         let try_each = async |number| Ok(note_if_damaged(number).await);
         for_all(self.numbers().await?, try_each).await?.into_iter().collect()
+    }
+
+    async fn write_rot_note(&self, path: &str) -> std::io::Result<()> {
+        // People tidy empty files away. But an empty one is better than none, on a full disk.
+        match self.folder.write_token(path, b"\n".to_vec()).await {
+            Ok(()) => Ok(()),
+            Err(_) => self.folder.write_note(path).await,
+        }
+    }
+
+    fn outer_rot_path(&self, number: Checkpoint, attempt: AttemptId) -> String {
+        format!("{}/{}", self.dir, outer_rot_note(number, attempt))
     }
 
     /// What [`Self::note_rot`] has noted in `.sheaf`. Some of them may have gone since.
@@ -192,7 +211,11 @@ impl Change {
         let kept = &description.checkpoint;
         // Its number may have been used again since a note was left.
         let is_rotten = rotten.contains(&(kept.number, kept.attempt))
-            || self.folder.exists(&rot_note(&kept.root.dir, kept.attempt)).await?;
+            || self.folder.exists(&rot_note(&kept.root.dir, kept.attempt)).await?
+            || self
+                .folder
+                .exists(&self.checkpoints.outer_rot_path(kept.number, kept.attempt))
+                .await?;
         if is_rotten || self.may_be_edited(description).await? {
             return Ok(Condition::Incomplete);
         }

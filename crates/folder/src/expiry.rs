@@ -104,7 +104,7 @@ impl Change {
         self.note_holds(&names);
         let numbers = numbers_in(&names);
         self.note_missing_ancestors(committed, &numbers).await;
-        self.checkpoints.forget_unpinned(&names, &numbers).await;
+        self.checkpoints.forget_notes(&names, &numbers).await;
         let numbers = without_pinned(numbers, &committed.pinned_before);
         if committed.objects.len() > FEW_FILES && missed(committed, &numbers) == 0 {
             return Due::AfterOutcome(numbers);

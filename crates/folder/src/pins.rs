@@ -16,7 +16,8 @@ use futures::future::try_join;
 use sheaf_core::digest::Digest;
 use sheaf_core::expiry::Pin;
 use sheaf_core::folder::{
-    DESCRIPTION, Description, Found, Place, parse_unpinned_note, unpinned_note,
+    DESCRIPTION, Description, Found, Place, parse_outer_rot_note, parse_unpinned_note,
+    unpinned_note,
 };
 use sheaf_core::records::{Identity, Numbers, changed_during_removal};
 use sheaf_core::{Checkpoint, FileName, SheafError, Status};
@@ -76,12 +77,14 @@ impl Checkpoints {
         Ok(found)
     }
 
-    /// Removes the notes of unpinning among the `names` in `FILE.sheaf` whose checkpoints are not among
+    /// Removes the notes of unpinning and of rot among the `names` in `FILE.sheaf` whose checkpoints are not among
     /// the `numbers` any more.
-    pub(super) async fn forget_unpinned(&self, names: &[String], numbers: &[Checkpoint]) {
-        for number in unpinned_in(names).into_iter().filter(|it| numbers.binary_search(it).is_err())
-        {
-            self.folder.files.remove(&format!("{}/{}", self.dir, unpinned_note(number))).await.ok();
+    pub(super) async fn forget_notes(&self, names: &[String], numbers: &[Checkpoint]) {
+        for name in names {
+            let noted = parse_unpinned_note(name).or(parse_outer_rot_note(name));
+            if noted.is_some_and(|number| numbers.binary_search(&number).is_err()) {
+                self.folder.files.remove(&format!("{}/{name}", self.dir)).await.ok();
+            }
         }
     }
 }

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::OptionFuture;
 use sheaf_core::folder::{
     DESCRIPTION, Description, Format, Found, SET_ASIDE, Ticket, keep_note, parse_keep_note,
-    parse_unpinned_note,
+    parse_outer_rot_note, parse_unpinned_note,
 };
 use sheaf_core::records::{File, Identity, KeptCheckpoint, changed_during_removal};
 use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
@@ -325,8 +325,10 @@ impl Change {
         }
         let names = self.folder.list(&self.checkpoints.dir).await?;
         // If these went last, a crash would leave them to a new file of the same name.
-        let is_note =
-            |name: &&String| parse_keep_note(name).is_some() || parse_unpinned_note(name).is_some();
+        let is_note = |name: &&String| {
+            parse_keep_note(name).is_some()
+                || parse_unpinned_note(name).or(parse_outer_rot_note(name)).is_some()
+        };
         for note in names.iter().filter(|name| is_note(name) || super::holds::is_of_hold(name)) {
             self.remove(&format!("{}/{note}", self.checkpoints.dir), note).await?;
         }
@@ -408,9 +410,27 @@ impl Change {
             }
             for_all(images, async |image: String| self.disown_image(&image).await).await?;
         }
-        self.remove_in_order(newer.into_iter().rev().collect()).await?;
+        let removed = self.remove_in_order(newer.iter().rev().copied().collect()).await;
+        // After any other error, another try may finish the removal.
+        if removed.as_ref().is_err_and(|why| why.status == Status::Denied)
+            && self.fate == Fate::Deleted
+        {
+            self.put_back(&newer).await?;
+        }
+        removed?;
         // If another has ended the turn, what was staged has been deleted and not renamed.
         self.check_turn().await
+    }
+
+    /// Brings back those of these `numbers`, which rise, that this change has removed. They lie in its turn, so none
+    /// comes back once another has ended that. The oldest come first, so the file is always as it once was.
+    async fn put_back(&self, numbers: &[Checkpoint]) -> Result<(), SheafError> {
+        for &number in numbers {
+            let removed = self.removed_as(&self.fate.label(number));
+            self.folder.rename_once(&removed, &self.checkpoints.dir_of(number)).await?;
+            self.folder.sync_dir(&self.checkpoints.dir).await?;
+        }
+        Ok(())
     }
 
     /// Makes the file remember `keep` durably, before the descriptions go that have raised it.

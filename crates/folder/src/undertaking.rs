@@ -1,6 +1,6 @@
 //! Giving a job's pin, or its going back, one outcome: it takes effect if and only if it succeeds.
 //!
-//! Going back takes several renames, none of which can be undone. So when the coordinator has the turn and has made
+//! Going back takes several renames, which only their maker can undo, and only if the next is denied. So when the coordinator has the turn and has made
 //! all its checks, it fills the call's [slot](super::runs) with what it *undertakes*. If a rank has given the call up
 //! first, nothing happens. Otherwise whoever finds that slot finishes the change, and records the result.
 

@@ -24,7 +24,7 @@ use super::holes::{next_data, next_hole};
 use super::inodes::{InodeTarget, Inodes};
 use super::names::{PathTarget, join};
 use super::open_files::OpenFiles;
-use super::store::{NAMES_LIFETIME, Store};
+use super::store::Store;
 use crate::show;
 
 /// An inode's attributes never change, so the kernel may keep them for any time.
@@ -164,10 +164,9 @@ impl AsyncFilesystem for FileSystem {
             .wait_for(request, self.open_files.find(&path, request.pid()))
             .await?
             .ok_or(Errno::ENOENT)?;
-        let lifetime =
-            if matches!(node, InodeTarget::File(_)) { Duration::ZERO } else { NAMES_LIFETIME };
         let attributes = self.attributes(self.inodes.remember(node.clone()), &node);
-        Ok(EntryResponse::new(ATTRIBUTES_LIFETIME, lifetime, attributes, Generation(0)))
+        // The kernel must keep no name, since the next save may give even a directory's to a file.
+        Ok(EntryResponse::new(ATTRIBUTES_LIFETIME, Duration::ZERO, attributes, Generation(0)))
     }
 
     async fn forget(&self, forgets: &[Forget]) {

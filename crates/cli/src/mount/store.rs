@@ -15,8 +15,8 @@ use sheaf_net::{Backoff, Host};
 use super::inodes::{InodeTarget, ShownCheckpoint};
 use super::names::{Names, PathTarget};
 
-/// For how long the list of files is trusted to say that a path is a directory, or which file it is.
-pub const NAMES_LIFETIME: Duration = Duration::from_secs(1);
+/// For how long the list of files is trusted to say what a path is, unless a file has that very name.
+const NAMES_LIFETIME: Duration = Duration::from_secs(1);
 /// How often the mount looks whether the cluster file has changed.
 const CLIENT_LIFETIME: Duration = Duration::from_secs(1);
 /// For how long a request waits for a catalog that does not answer. A job's call waits about as long.
@@ -101,6 +101,7 @@ impl Store {
         let now = self.host.now();
         for earliest in [now.saturating_sub(NAMES_LIFETIME), now] {
             match self.names_since(earliest).await?.find(path) {
+                Some(listed) if earliest < now && self.may_be_displaced(&listed, path).await? => {}
                 Some(PathTarget::Directory) => {
                     return Ok(Some(InodeTarget::Directory(path.to_owned())));
                 }
@@ -124,6 +125,20 @@ impl Store {
                 Ok(Some(InodeTarget::Directory(path.to_owned())))
             }
             _ => Ok(None),
+        }
+    }
+
+    /// Whether a file whose name is `path` may have been saved since that was `listed` as something else.
+    async fn may_be_displaced(&self, listed: &PathTarget, path: &str) -> Result<bool, SheafError> {
+        let Ok(name) = &FileName::new(path) else { return Ok(false) };
+        if matches!(listed, PathTarget::File(file) if file == name) {
+            return Ok(false);
+        }
+        match self.ask(|client| async move { client.file(name).await }).await {
+            Ok(file) => Ok(file.newest() != Ok(None)),
+            Err(error) if error.status == Status::Unavailable => Err(error),
+            // A new list will tell.
+            Err(_) => Ok(true),
         }
     }
 

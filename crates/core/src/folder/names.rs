@@ -85,6 +85,7 @@ pub const ARRAYS_SUFFIX: &str = ".sheaf.json";
 pub const DESCRIPTION: &str = "description";
 /// What the name of a [`rot_note`] starts with.
 pub const ROT_NOTE: &str = "damaged@";
+const OUTER_ROT_NOTE: &str = "sheaf-damaged-";
 const UNPINNED_NOTE: &str = "sheaf-unpinned-";
 
 /// The objects of so many epochs share a directory. A kernel makes the names of one directory one
@@ -153,6 +154,16 @@ pub fn rot_note(dir: &str, attempt: AttemptId) -> String {
 /// Holds the [mark](crate::provisional::Mark) of the checkpoint in `dir`, which this `attempt` has saved.
 pub fn mark_note(dir: &str, attempt: AttemptId) -> String {
     format!("{dir}/state@{:016x}.{}", attempt.run.0, attempt.call.0)
+}
+
+/// The name of a note beside a file's checkpoints, which stands in for a [`rot_note`] that its writer is denied.
+pub fn outer_rot_note(number: Checkpoint, attempt: AttemptId) -> String {
+    format!("{OUTER_ROT_NOTE}{number}@{:016x}.{}", attempt.run.0, attempt.call.0)
+}
+
+/// The number in an [`outer_rot_note`], if `name` is one.
+pub fn parse_outer_rot_note(name: &str) -> Option<Checkpoint> {
+    parse_checkpoint(name.strip_prefix(OUTER_ROT_NOTE)?.split_once('@')?.0)
 }
 
 /// Stands in for the [`rot_note`] of checkpoint `number` of `file`, if that cannot be written.
