@@ -147,6 +147,7 @@ Older entries use words that the code has since dropped:
 | [the-mark](the-mark.md) | Closes are never added up. One that leaves old bytes marks the file, and every later close is in doubt. It replaces the phases of provisional closes |
 | [one-judge](one-judge.md) | A rank's plain open gets the checks of `MPI_File_open`, for the inode that it has opened |
 | [going-back-between-opens](going-back-between-opens.md) | A close that would inherit bytes fails if the file has gone back since its job's last open |
+| [descent](descent.md) | Each checkpoint records the last commit of every process in its past, so a partial save's base is proved to follow what its job knows |
 | [held-writes](held-writes.md) | Collective writes stay with their ranks, as a part of the overlay that any rank can collect |
 | [mpiio-closes](mpiio-closes.md) | Every close commits, by joining its own draft a second time; the engine leaves the binding |
 | [mpiio-rules](mpiio-rules.md) | A thread in rank 0 serves the shared pointer, atomic mode and nonblocking collectives |

@@ -161,7 +161,7 @@ impl<'a> RunningCall<'a> {
                 let outcome =
                     outcome.inspect(|report| events::loaded(self.attempt.id, &file, report));
                 if let Some(report) = outcome.as_ref().ok().filter(|_| summary.bytes > 0) {
-                    self.known_files.note(&file, report);
+                    self.known_files.note_read(&file, hold.kept(), number.is_none());
                     let context = self.attempt.context;
                     context.backend.foresee_save(
                         context,
@@ -224,15 +224,16 @@ impl<'a> RunningCall<'a> {
             Ok(root) => root,
             Err(error) => return Err(self.attempt.context.with_remark_on_pins(&file, error).await),
         };
+        let saved = self.attempt.descendant_of(&file, base.as_ref());
         let base = base.map(|base| base.attempt);
         loop {
-            match self.attempt.commit_checkpoint(&file, base, root.clone()).await {
+            match self.attempt.commit_checkpoint(&file, base, root.clone(), &saved).await {
                 Err(refusal) if is_out_of_service(&refusal) => {
                     root = lease.during(self.attempt.confirm_anew(&root, refusal)).await?;
                 }
                 outcome => {
-                    if let Ok(report) = &outcome {
-                        self.known_files.note(&file, report);
+                    if outcome.is_ok() {
+                        self.known_files.note_save(&file, self.attempt.id, saved);
                     }
                     return Ok(outcome);
                 }

@@ -1,6 +1,7 @@
 //! Recording an attempt's outcome in the catalog. The catalog's answer is the outcome, whatever was
 //! proposed: a rank that gave up may have recorded another one first.
 
+use sheaf_core::descent::Descendant;
 use sheaf_core::image::Root;
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{AttemptId, FileName, Outcome, Report, SheafError};
@@ -25,6 +26,11 @@ impl Attempt<'_> {
         ledger.counting_on(&self.confirmers).commit(self.id, file, apply).await
     }
 
+    /// The past of the checkpoint that the report describes, which follows this `parent` in `file`.
+    pub fn descendant_of(&self, file: &FileName, parent: Option<&KeptCheckpoint>) -> Descendant {
+        Descendant::of(parent, (self.report.checkpoint, self.id), self.context.own_tips.take(file))
+    }
+
     /// Commits the checkpoint that the report describes, if `base` is still the newest of `file`.
     /// The `root` must come from [`Self::make_durable`].
     pub async fn commit_checkpoint(
@@ -32,9 +38,11 @@ impl Attempt<'_> {
         file: &FileName,
         base: Option<AttemptId>,
         root: Root,
+        descendant: &Descendant,
     ) -> Outcome {
         let Report { checkpoint: number, file_size: size, bytes: declared, .. } = self.report;
         let (time, report) = (self.context.host.date(), self.report.clone());
+        let is_draft = file.draft_owner().is_some();
         let new = KeptCheckpoint {
             number,
             attempt: self.id,
@@ -49,8 +57,12 @@ impl Attempt<'_> {
             save: None,
             mark: None,
             pin: None,
+            descent: (!is_draft).then(|| Box::new(descendant.descent.clone())),
         };
         let report = self.context.backend.commit(self, file, base, new).await?;
+        if !is_draft {
+            self.context.own_tips.note(file, descendant.tip());
+        }
         events::committed(self.id, file, &report);
         Ok(report)
     }

@@ -13,6 +13,7 @@ use sheaf_net::os::Site;
 use sheaf_store::{Reader, SegmentReader, Servers, Storage};
 
 use crate::backend::{self, Backend};
+use crate::branches::OwnTips;
 use crate::replicas::ServerReplicas;
 
 /// One process's ways to reach the cluster. Nothing is dialled until it is needed.
@@ -30,6 +31,7 @@ pub struct Context {
     pub(crate) backend: Arc<dyn Backend>,
     /// The servers of the latest renewal, whose links all other renewals of this context share.
     pub(crate) renewed_servers: Arc<Mutex<Option<Arc<Servers>>>>,
+    pub(crate) own_tips: Arc<OwnTips>,
     /// For how long [`Self::retry_catalog`] asks.
     pub(crate) catalog_patience: Duration,
     /// If this is set, a write that lacks room searches the store for files that MPI-IO has deleted.
@@ -65,6 +67,7 @@ impl Context {
             storage,
             backend,
             renewed_servers,
+            own_tips: Arc::default(),
             catalog_patience,
             frees_deleted_files: None,
         }
@@ -99,6 +102,7 @@ impl Context {
         let renewed = Self::with_servers(&self.host, latest, self.ledger.clone(), servers);
         Some(Self {
             renewed_servers: self.renewed_servers.clone(),
+            own_tips: self.own_tips.clone(),
             frees_deleted_files: self.frees_deleted_files.clone(),
             ..renewed
         })

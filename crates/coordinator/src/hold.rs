@@ -30,6 +30,10 @@ impl<'a> Hold<'a> {
         }
     }
 
+    pub fn kept(&self) -> &KeptCheckpoint {
+        &self.kept
+    }
+
     /// Runs `step` on `user` and the checkpoint. If parts are lacking and the checkpoint has been
     /// repaired meanwhile, runs it again on the repaired one, in the time that the attempt has left.
     pub async fn with_checkpoint<U, T>(

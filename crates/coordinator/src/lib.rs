@@ -11,6 +11,7 @@
 
 mod attempt;
 mod backend;
+mod branches;
 mod call;
 mod client;
 mod commit;

@@ -103,7 +103,7 @@ impl Attempt<'_> {
                 let resumed = seen.begin(file, Purpose::Load(Some(number)))?.remove(0);
                 // The job has asked for it by its number, but has not chosen it.
                 self.refuse_stale(file, &resumed).await?;
-                known_files.note_past(file, (number, Some(resumed.attempt)), seen.highest_number());
+                known_files.note_past(file, &resumed, seen.highest_number());
                 let seen = own_part(seen);
                 if seen.highest_number() > number {
                     passed_over.until_saved.insert(file.clone(), (number, seen));

@@ -16,6 +16,7 @@ pub fn context(cluster: Cluster) -> Context {
     let servers = Servers::new(&host, &cluster, 0, 1);
     Context {
         renewed_servers: Default::default(),
+        own_tips: Default::default(),
         catalog_patience: timeouts::maintenance_catalog_retry(&cluster),
         frees_deleted_files: None,
         ledger: Ledger::new(&host, Arc::new(MemoryCatalog::default())),

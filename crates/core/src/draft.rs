@@ -14,6 +14,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::at_most;
+use crate::descent::Branch;
 use crate::image::{Blob, FileSpan, Root};
 use crate::provisional::{DraftSave, Edits, Save, Verdict};
 use crate::records::{File, KeptCheckpoint};
@@ -86,13 +87,16 @@ pub struct DraftBase {
     /// Whether the file has been deleted. The draft needs nothing of it then, and its commit replaces every
     /// checkpoint.
     pub is_deleted: bool,
+    /// Its branch, if its attempt is known.
+    pub branch: Branch,
 }
 
 impl DraftBase {
     /// The base of a draft that has just committed `own`.
     pub fn after(own: &KeptCheckpoint) -> Self {
         let closes = own.replaces.saturating_add(1);
-        Self { number: own.number, attempt: Some(own.attempt), closes, is_deleted: false }
+        let (number, attempt) = (own.number, Some(own.attempt));
+        Self { number, attempt, closes, is_deleted: false, branch: own.branch() }
     }
 
     /// What it stands for in the `real` file. A deleted one may have been removed since, for its room.
@@ -213,7 +217,7 @@ pub struct Revision {
 pub struct Closed {
     /// What it leaves to the end of its job.
     pub verdict: Verdict,
-    /// The checkpoint that has its writes. If another member has committed that, its attempt may be unknown.
+    /// The checkpoint that has its writes.
     pub checkpoint: DraftBase,
 }
 
@@ -335,11 +339,12 @@ impl DraftStart<'_> {
         let number = base.map(|base| base.number).or(damaged).unwrap_or_default();
         let of_job = current.and(shared.draft.as_ref()).and_then(|record| record.lineage);
         let attempt = base.map(|base| base.attempt);
+        let branch = base.map(KeptCheckpoint::branch).unwrap_or_default();
         let writer = self.job.filter(|job| job.writes);
         let before = visible.or(unknown.as_ref()).or(base);
         let begin_save = |job: JobDraft| DraftSave::begin(before, inherited.is_none(), job.id);
         let record = DraftRecord {
-            base: DraftBase { number, attempt, closes: 0, is_deleted },
+            base: DraftBase { number, attempt, closes: 0, is_deleted, branch },
             save: writer.map(begin_save).unwrap_or_default(),
             committed: inherited.map_or(Checkpoint(0), |_| FIRST_REVISION),
             is_synced: false,
@@ -415,6 +420,7 @@ impl KeptCheckpoint {
             save: None,
             mark: None,
             pin: None,
+            descent: None,
         }
     }
 
@@ -433,7 +439,15 @@ impl KeptCheckpoint {
     }
 
     fn as_revision(&self, number: Checkpoint) -> Self {
-        Self { number, replaces: 0, lineage: None, save: None, mark: None, ..self.clone() }
+        Self {
+            number,
+            replaces: 0,
+            lineage: None,
+            save: None,
+            mark: None,
+            descent: None,
+            ..self.clone()
+        }
     }
 }
 

@@ -11,6 +11,7 @@ pub mod cluster;
 mod cluster_typos;
 pub mod codec;
 pub mod comm;
+pub mod descent;
 pub mod digest;
 pub mod disk_health;
 pub mod draft;

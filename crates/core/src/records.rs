@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use self::numbers::Numbers;
 use crate::arrays::Contents;
 use crate::codec::{at_most, checked};
+use crate::descent::Descent;
 use crate::draft::{DraftRecord, Lineage};
 use crate::expiry::Pin;
 use crate::folder::{FilePolicy, Format};
@@ -239,6 +240,8 @@ pub struct KeptCheckpoint {
     pub mark: Option<Box<Mark>>,
     /// Why it does not expire, if it does not.
     pub pin: Option<Pin>,
+    /// Absent if an earlier version has saved it, and in a draft. On servers only the newest has all of it.
+    pub descent: Option<Box<Descent>>,
 }
 
 /// A list of arrays in a checkpoint's record, where earlier versions kept it. It is empty if the list is at
@@ -482,6 +485,7 @@ impl File {
         {
             old.mark = Some(mark.into());
         }
+        self.checkpoints.last_mut().map(KeptCheckpoint::leave_past_to_successor);
         self.checkpoints.push(new);
         if self.checkpoints.len() > MAX_KEPT || stored_size(self) > MAX_RECORD {
             return Err(Status::NoSpace.because(format!(

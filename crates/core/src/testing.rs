@@ -89,6 +89,7 @@ pub fn checkpoint(number: u64, data: &[ObjectId]) -> KeptCheckpoint {
         save: None,
         mark: None,
         pin: None,
+        descent: None,
     }
 }
 

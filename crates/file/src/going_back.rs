@@ -1,7 +1,7 @@
 //! Noticing that a file has gone back between two opens of a job.
 //!
 //! A close that writes only some bytes counts on the rest being as the job last saved or found them. So each
-//! process remembers that checkpoint. If an open begins from one that does not descend from it, the open may
+//! process remembers that checkpoint. If an open begins from one that is not proved to [descend](sheaf_core::descent) from it, the open may
 //! commit only a file that inherits nothing. `sheaf rm` and a restored backup look alike here.
 //!
 //! A read does not end that state, as it does for the library's calls, unless it is of the whole file.
@@ -15,9 +15,10 @@ use serde::{Deserialize, Serialize};
 use sheaf::drafts::{FileName, Revision, Session, decode, encode};
 use sheaf::{SheafError, Status};
 use sheaf_core::comm::Comm;
+use sheaf_core::descent::{Branch, Tip};
 use sheaf_core::draft::{DraftBase, Lineage, OpenFlags};
 use sheaf_core::provisional::Edits;
-use sheaf_core::records::File;
+use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{AttemptId, Call, Checkpoint, RunId};
 
 use crate::Result;
@@ -110,12 +111,13 @@ pub fn note_deletion(comm: Comm, name: &FileName) {
 /// committed gives that as `base`, and the others give the default.
 pub fn note_commit(comm: Comm, name: &FileName, base: DraftBase, revision: &Revision) {
     let [run, call] = base.attempt.map_or([0; 2], |attempt| [attempt.run.0, attempt.call.0]);
-    let [number, is_known, run, call] =
-        comm.max_each([base.number.0, base.attempt.is_some().into(), run, call]);
+    let [number, is_known, run, call, branch] =
+        comm.max_each([base.number.0, base.attempt.is_some().into(), run, call, base.branch.0]);
     // A close that has changed nothing in a file from `SHEAF_FROM` leaves no checkpoint here.
     if number > 0 {
         let attempt = (is_known > 0).then_some(AttemptId { run: RunId(run), call: Call(call) });
-        let base = DraftBase { number: Checkpoint(number), attempt, ..DraftBase::default() };
+        let (number, branch) = (Checkpoint(number), Branch(branch));
+        let base = DraftBase { number, attempt, branch, ..DraftBase::default() };
         note(comm, name, None, Some(Version { base, ..Version::of(revision) }));
     }
 }
@@ -207,13 +209,20 @@ fn check(session: &Session, name: &FileName, known: &Known, found: Version) -> R
         return Ok(());
     };
     let record = session.wait(session.store().file(name))?;
-    let is_descendant = found.base.number >= last.base.number
-        && record.may_descend_from(name, (last.base.number, last.base.attempt));
+    let tip = Tip { branch: last.base.branch, number: last.base.number };
+    // If that is not the one that was found, either the open's own draft has committed it, or the close will fail.
+    let newest = record.checkpoints.last().map(KeptCheckpoint::descendant);
+    // Of a checkpoint that has lost its description, no byte can be read or inherited.
+    let is_unreadable = last.base.attempt.is_none() || found.base.attempt.is_none();
+    let is_descendant = found.base.number >= tip.number
+        && (is_unreadable || newest.as_ref().is_some_and(|newest| newest.descends_from(tip)));
     if is_descendant || known.is_replaced_by_job(&record, found.lineage) {
         return Ok(());
     }
+    let is_unsure = newest.is_some_and(|newest| newest.may_have_forgotten(tip));
+    let has = if is_unsure { "may have" } else { "has" };
     Err(Status::Conflict.because(format!(
-        "{name} has gone back: this job last saved or opened checkpoint {}, which has been removed \
+        "{name} {has} gone back: this job last saved or opened checkpoint {}, which {has} been removed \
          since. A close that writes only some bytes would mix two states, so nothing is saved. \
          Save all of the file, or restart the job",
         last.base.number

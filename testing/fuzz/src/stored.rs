@@ -246,6 +246,7 @@ pub fn records(choices: &mut Choices) {
                 save: None,
                 mark: None,
                 pin: None,
+                descent: None,
             };
             let apply = |file: &mut File, _keep| {
                 file.commit(&name, base, new.clone(), 1, File::stored_size)

@@ -6,6 +6,8 @@
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
+use parking_lot::Mutex;
+use sheaf_core::Report;
 use sheaf_core::draft::{
     DraftBase, DraftRecord, DraftStart, FIRST_REVISION, JobDraft, Revision, Stage, Writers,
     given_up,
@@ -277,14 +279,16 @@ impl Ledger {
 
     /// As [`Self::commit`], for a `revision` of a draft, which `owner` then leaves. `apply` is also
     /// told the draft's base, and how far the save has got by now if the revision is still the newest. It is
-    /// not called if another member has committed as much.
+    /// not called if another member has committed as much. Also gives the checkpoint that has the revision's bytes.
     pub async fn commit_draft(
         &self,
         owner: AttemptId,
         (real, revision): (&FileName, &Revision),
         apply: impl Fn(&mut File, DraftBase, Option<&DraftSave>, u32) -> Outcome + Sync,
-    ) -> Outcome {
+    ) -> Result<(Report, DraftBase), SheafError> {
         let mut keys = Self::draft_keys(owner, revision.draft);
+        // A try that finds the outcome recorded has only the report.
+        let committed = Mutex::new(revision.base);
         keys.push(Key::file(real).into());
         let first_fitted_in = OnceLock::new();
         self.change_or_refuse(&keys, |transaction| {
@@ -337,6 +341,7 @@ impl Ledger {
                     let number = revision.checkpoint.number;
                     draft.note_commit(DraftBase::after(own), number, own.save.as_deref());
                 }
+                draft.draft.as_ref().inspect(|record| *committed.lock() = record.base);
                 draft.leave(owner.run, false);
                 transaction.put_file(&FileName::of_draft(revision.draft), &draft);
                 transaction.put_file(real, &file);
@@ -344,6 +349,7 @@ impl Ledger {
             Ok(outcome)
         })
         .await
+        .map(|report| (report, *committed.lock()))
     }
 
     /// Takes `owner` out of a draft. If it `discards` the draft, the other members lose it too.

@@ -285,6 +285,7 @@ fn first_checkpoint(attempt: AttemptId) -> KeptCheckpoint {
         save: None,
         mark: None,
         pin: None,
+        descent: None,
     }
 }
 

@@ -61,7 +61,11 @@ impl File {
 
     /// Makes checkpoint `number` the newest. All later numbers then count as never committed.
     pub(super) fn go_back_to(&mut self, number: Checkpoint) {
+        let removed = self.checkpoints.pop_if(|newest| newest.number > number);
         self.checkpoints.retain(|kept| kept.number <= number);
+        if let Some((kept, removed)) = self.checkpoints.last_mut().zip(removed) {
+            kept.take_past_from(&removed);
+        }
         self.expired.retain(|series| series.first < number.0);
         if let Some(series) = self.expired.last_mut().filter(|series| series.last >= number.0) {
             let span = number.0 - 1 - series.first;

@@ -102,6 +102,7 @@ impl TempFolder {
             save: None,
             mark: None,
             pin: None,
+            descent: None,
         };
         let mut description = Description {
             origin: None,

@@ -2,6 +2,7 @@
 
 use prost::Message;
 use sheaf_core::codec::Malformed;
+use sheaf_core::descent::{Branch, Descent, MAX_BRANCHES, Tip};
 use sheaf_core::draft::{DraftBase, DraftMember, DraftRecord, Lineage, MAX_MEMBERS, Stage};
 use sheaf_core::expiry::Pin;
 use sheaf_core::folder::{FilePolicy, Format};
@@ -64,6 +65,49 @@ struct DraftSchema {
     save: Option<DraftSaveSchema>,
     #[prost(bool, tag = 11)]
     is_base_deleted: bool,
+    #[prost(fixed64, tag = 12)]
+    base_branch: u64,
+}
+
+#[derive(Message)]
+struct DescentSchema {
+    #[prost(fixed64, tag = 1)]
+    branch: u64,
+    /// A list of [`TipSchema`], the oldest first.
+    #[prost(bytes = "vec", tag = 2)]
+    others: Vec<u8>,
+    #[prost(uint64, tag = 3)]
+    forgotten: u64,
+}
+
+#[derive(Message)]
+struct TipSchema {
+    #[prost(fixed64, tag = 1)]
+    branch: u64,
+    #[prost(uint64, tag = 2)]
+    number: u64,
+}
+
+impl From<&Descent> for DescentSchema {
+    fn from(descent: &Descent) -> Self {
+        let tip = |tip: &Tip| TipSchema { branch: tip.branch.0, number: tip.number.0 };
+        let others = encode_list(descent.others.iter().map(tip));
+        Self { branch: descent.branch.0, others, forgotten: descent.forgotten.0 }
+    }
+}
+
+impl TryFrom<DescentSchema> for Descent {
+    type Error = Malformed;
+
+    fn try_from(descent: DescentSchema) -> Result<Self, Malformed> {
+        let tip =
+            |it: TipSchema| Ok(Tip { branch: Branch(it.branch), number: Checkpoint(it.number) });
+        Ok(Self {
+            branch: Branch(descent.branch),
+            others: decode_list(&descent.others, MAX_BRANCHES, tip)?,
+            forgotten: Checkpoint(descent.forgotten),
+        })
+    }
 }
 
 #[derive(Message)]
@@ -124,6 +168,7 @@ impl From<&DraftRecord> for DraftSchema {
             lineage: draft.lineage.map(Into::into),
             save: (draft.save != DraftSave::default()).then(|| (&draft.save).into()),
             is_base_deleted: draft.base.is_deleted,
+            base_branch: draft.base.branch.0,
             members: encode_list(draft.members.iter().map(member)),
         }
     }
@@ -149,6 +194,7 @@ impl TryFrom<DraftSchema> for DraftRecord {
                 attempt: optional(draft.base, "base")?,
                 closes: draft.closes,
                 is_deleted: draft.is_base_deleted,
+                branch: Branch(draft.base_branch),
             },
             committed: Checkpoint(draft.committed),
             is_synced: draft.is_synced,
@@ -319,6 +365,9 @@ struct CheckpointSchema {
     /// One of the constants for pins.
     #[prost(uint32, tag = 30)]
     pin: u32,
+    /// An earlier program skips it, and may drop it. Less is then proved, so more partial saves are refused.
+    #[prost(message, optional, tag = 12)]
+    descent: Option<DescentSchema>,
 }
 
 /// A list of [`CheckpointSchema`].
@@ -338,6 +387,7 @@ pub fn encode_checkpoints(checkpoints: &[KeptCheckpoint]) -> Vec<u8> {
         save: kept.save.as_deref().map(Into::into),
         mark: kept.mark.as_deref().copied().map(Into::into),
         pin: encode_pin(kept.pin),
+        descent: kept.descent.as_deref().map(Into::into),
     }))
 }
 
@@ -359,6 +409,7 @@ pub fn decode_checkpoints(list: &[u8]) -> Result<Vec<KeptCheckpoint>, Malformed>
             save: optional(checkpoint.save, "save")?.map(Box::new),
             mark: optional(checkpoint.mark, "mark")?.map(Box::new),
             pin: decode_pin(checkpoint.pin)?,
+            descent: optional(checkpoint.descent, "descent")?.map(Box::new),
         })
     })
 }

@@ -9,6 +9,7 @@ use std::{env, fs};
 
 use sheaf_core::aside_mark::AsideMark;
 use sheaf_core::catalog_log::{Changes, Head, History, LogEntry, LogPosition, Policy};
+use sheaf_core::descent::{Branch, Descent, Tip};
 use sheaf_core::draft::{DraftBase, DraftRecord};
 use sheaf_core::expiry::Pin;
 use sheaf_core::folder::{DirIdentity, Format, Place};
@@ -97,6 +98,18 @@ impl Golden {
             description.checkpoint = kept;
             self.check_second_version(&format!("description-{name}"), description);
         }
+    }
+
+    /// An earlier reader skips what a checkpoint descends from, so that raises no version.
+    fn check_descent(&mut self) {
+        let mut file = samples::draft_file();
+        let version = file.encode()[2];
+        let others = vec![Tip { branch: Branch(u64::MAX), number: Checkpoint(40) }];
+        let descent = Descent { branch: Branch(7), others, forgotten: Checkpoint(9) };
+        file.checkpoints[0].descent = Some(Box::new(descent));
+        file.draft.as_mut().unwrap().base.branch = Branch(7);
+        assert_eq!(file.encode()[2], version);
+        self.check("file-with-descent", file);
     }
 
     /// An earlier reader refuses all that leads to an index with a directory.
@@ -429,6 +442,7 @@ fn every_golden_file_is_read_and_written_as_it_always_was() {
     golden.check_folder();
     golden.check_lists_and_blocks();
     golden.check_directories();
+    golden.check_descent();
     golden.check_pins();
     golden.check_provisional_saves();
     golden.check_server_files();

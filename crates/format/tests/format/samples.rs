@@ -200,6 +200,7 @@ pub fn kept(number: u64) -> KeptCheckpoint {
         save: None,
         mark: None,
         pin: None,
+        descent: None,
     }
 }
 
@@ -304,6 +305,7 @@ pub fn draft_file() -> File {
         attempt: Some(attempt(7)),
         closes: 3,
         is_deleted: false,
+        branch: Default::default(),
     };
     let committed = Checkpoint(48);
     let draft = Some(DraftRecord {

@@ -45,6 +45,7 @@ async fn commit(site: &Site, attempt: AttemptId, number: u64, base: Option<Attem
         save: None,
         mark: None,
         pin: None,
+        descent: None,
     };
     let add = |record: &mut File, _| {
         record.commit(&file, base, new.clone(), 1, |_| 0).map(|()| Report::default())

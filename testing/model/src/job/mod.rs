@@ -107,6 +107,7 @@ pub fn checkpoint_of(attempt: AttemptId, number: Checkpoint, root: Root) -> Kept
         save: None,
         mark: None,
         pin: None,
+        descent: None,
     }
 }
 

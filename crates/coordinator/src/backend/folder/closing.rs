@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use sheaf_core::descent::Descendant;
 use sheaf_core::draft::{Closed, DraftBase, DraftRecord, FIRST_REVISION, given_up, outdated};
 use sheaf_core::folder::{Description, Format};
 use sheaf_core::image::Root;
@@ -83,7 +84,8 @@ impl InFolder {
                 waited_for = Some(base);
                 continue;
             }
-            let follows = parent.map(|parent| parent.number).or(damaged_parent).unwrap_or_default();
+            let follows =
+                parent.as_ref().map(|parent| parent.number).or(damaged_parent).unwrap_or_default();
             owner.report.checkpoint = next_number(follows, file)?;
             self.update(owner.id, |open| {
                 open.origin = Some(draft.origin(number));
@@ -91,13 +93,18 @@ impl InFolder {
                 open.progress = save.to_commit();
                 open.replaces = replaced_by_close(owner.context, base, &save);
             });
-            failed = match self.save_revision(&mut owner, file, base, &revision.checkpoint).await {
+            let saved = owner.descendant_of(file, parent.as_ref());
+            failed = match self
+                .save_revision(&mut owner, file, base, &revision.checkpoint, &saved)
+                .await
+            {
                 Ok(report) => {
                     let own = DraftBase {
                         number: report.checkpoint,
                         attempt: Some(owner.id),
                         closes: save.replaces(base) + 1,
                         is_deleted: false,
+                        branch: saved.descent.branch,
                     };
                     let rule = |record: &mut File| {
                         record.note_commit(own, number, save.to_commit().as_deref());
@@ -271,11 +278,12 @@ impl InFolder {
         file: &FileName,
         base: DraftBase,
         revision: &KeptCheckpoint,
+        saved: &Descendant,
     ) -> Outcome {
         owner.report.file_size = revision.size;
         let lease = owner.lease();
         match lease.during(self.build_from(owner, file, revision)).await {
-            Ok(root) => owner.commit_checkpoint(file, base.attempt, root).await,
+            Ok(root) => owner.commit_checkpoint(file, base.attempt, root, saved).await,
             Err(error) => {
                 self.note_rot(file, &revision.root.dir, &error).await;
                 owner.decide(Err(error)).await

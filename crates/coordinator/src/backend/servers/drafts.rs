@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::FutureExt;
+use sheaf_core::descent::{Descendant, Tip};
 use sheaf_core::draft::{
     Closed, DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage, Writers,
 };
@@ -43,8 +44,9 @@ async fn commit_revision(
     revision: &Revision,
     save: &DraftSave,
     root: Root,
-) -> Result<Report, SheafError> {
+) -> Result<(Report, DraftBase), SheafError> {
     let context = owner.context;
+    let last = context.own_tips.take(file);
     let new = KeptCheckpoint {
         attempt: owner.id,
         declared: owner.report.bytes,
@@ -59,7 +61,9 @@ async fn commit_revision(
         let number = next_number(base.number, file)?;
         let report = Report { checkpoint: number, ..owner.report.clone() };
         let replaces = replaced_by_close(context, base, save);
+        let saved = Descendant::of(record.checkpoints.last(), (number, owner.id), last);
         let mut new = KeptCheckpoint {
+            descent: Some(Box::new(saved.descent)),
             number,
             replaces,
             save: save.to_commit(),
@@ -202,7 +206,7 @@ impl Drafts for OnServers {
             .with_checkpoint(&mut owner, |owner, newest| make_durable_copy(owner, newest).boxed());
         let mut root = lease.throughout(durable).await?;
         context.host.step(Step::Confirmed).await;
-        let report = loop {
+        let (report, checkpoint) = loop {
             match commit_revision(&owner, file, &revision, &save, root.clone()).await {
                 Err(refusal) if is_out_of_service(&refusal) => {
                     root = lease.throughout(owner.confirm_anew(&root, refusal)).await?;
@@ -210,14 +214,12 @@ impl Drafts for OnServers {
                 outcome => break outcome?,
             }
         };
-        let (number, attempt) = if report.checkpoint > Checkpoint(0) {
+        // Otherwise another member has committed these writes meanwhile.
+        if report.checkpoint > Checkpoint(0) {
             events::committed(owner.id, file, &report);
-            (report.checkpoint, Some(owner.id))
-        } else {
-            // Another member has committed these writes meanwhile.
-            (Checkpoint(revision.base.number.0.saturating_add(1)), None)
-        };
-        let checkpoint = DraftBase { number, attempt, ..DraftBase::default() };
+            let DraftBase { branch, number, .. } = checkpoint;
+            context.own_tips.note(file, Tip { branch, number });
+        }
         Ok(Closed { verdict: save.verdict(), checkpoint })
     }
 

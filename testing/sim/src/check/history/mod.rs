@@ -393,6 +393,9 @@ impl Model {
 
     /// The image that `attempt` adds to the file `name`, which is in `state`.
     fn commit(&mut self, name: &str, state: &State, attempt: AttemptId) -> Verdict<Image> {
+        let newest = self.folder.parent(attempt.run, name, state);
+        let newest = newest.as_ref();
+        self.known_to_jobs.note_commit(attempt, newest);
         if self.drafts.contains_key(&attempt.run) {
             return self.commit_draft(name, state, attempt);
         }
@@ -402,8 +405,6 @@ impl Model {
         if call.status().is_some() || call.plan.defect.is_some() {
             return wrong("although it failed, or should have");
         }
-        let newest = self.folder.parent(attempt.run, name, state);
-        let newest = newest.as_ref();
         if !self.committed.insert(attempt) || newest.is_some_and(|old| old.number >= number) {
             return wrong("out of order");
         }
