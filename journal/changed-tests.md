@@ -1025,3 +1025,13 @@ After that reading, more changed, and have had no second reader.
 - The simulator also names a crawling aggregator as the cause if it is the only one, and has crawled for the whole call.
 - `paths/crash_of_ranks_with_two_names_of_a_file_tears_it` expects the new error of an open whose ranks name two files, and its message.
 - `servers/damage_behind_an_unsynced_mark_passes_for_a_tear` may fail by [an older bug](bugs/recovery-succeeds-without-a-damaged-commit.md) that load has shown.
+
+## With the guard by descent
+
+These have had no second reader.
+
+- `interfaces/partial_save_after_going_back_mixes_two_states` demanded that a job which had saved 15 inherit from an import as 16, after the file had gone back to 5. That was the rule by numbers, and row 74 forbids it.
+  The case now demands `CONFLICT`. A new one demands the old result of the same import without a going back.
+- The simulator's model of the guard follows each checkpoint's true parent, and no longer compares numbers. It demands a refusal wherever it allows one.
+- `testing/check` allows that `CONFLICT` after a removal of what the job knew, also once another job has saved a higher number.
+- `kept` in `folder/trap.py` passes over the new note of rot, which is no checkpoint.

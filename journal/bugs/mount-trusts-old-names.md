@@ -6,8 +6,8 @@
 
 **Cause.** `Store::find` answers from a list of up to a second ago, and the kernel keeps a directory's entry as long.
 
-**Fix.** None yet. A lookup should first ask for the file of that very name.
+**Fix.** If an old list shows a path as a directory or as another file, the lookup asks for the file of that very name, and takes a new list if there is one. The kernel keeps no entry.
 
-**Test.** `interfaces/mount_trusts_old_names_just_after_a_save`, which is expected to fail.
+**Test.** `interfaces/mount_trusts_old_names_just_after_a_save`.
 
-**Cost.** None.
+**Cost.** Each directory in a path costs a request to the store at each open or `stat`, as the file itself always has.

@@ -2,7 +2,8 @@
 """Rows 10 and 74: a partial save is CONFLICT if its base is older than what its job last saved or read.
 
 A job saves 5 and 15, and `sheaf rm` takes the file back under it. Its partial save must not take the other bytes from 5, from another
-checkpoint 15 or from nothing. It works again once the job has read the file, or has been told that there is none.
+checkpoint 15, from a 16 that follows 5, or from nothing.
+It works again once the job has read the file, or has been told that there is none.
 A base that is only damaged has not gone back, and gives CORRUPT.
 """
 import sys
@@ -18,7 +19,8 @@ EXPECTED = {
     "back": ["CONFLICT", "CONFLICT", 5],
     "removed": ["CONFLICT", "CONFLICT", "zeros"],
     "saved-again": ["CONFLICT", "CONFLICT", 99],
-    "overtaken": [99, 99, 99],
+    "overtaken": ["CONFLICT", "CONFLICT", 99],
+    "followed": [99, 99, 99],
     "untouched": [15, 15, 15],
 }
 
@@ -41,9 +43,9 @@ def check(store, where):
     with Job(store, 2, 2) as job:
         for file, expected in EXPECTED.items():
             require([job.save(WHOLE, file, number).status for number in (5, 15)] == [OK, OK], f"a whole save of {file} fails")
-            if file != "untouched":
+            if file not in ("untouched", "followed"):
                 succeeds(store, "rm", file, *([] if file == "removed" else ["--after", 5]))
-            if file in ("saved-again", "overtaken"):
+            if file in ("saved-again", "overtaken", "followed"):
                 succeeds(store, "import", other, file, "--checkpoint", 15 if file == "saved-again" else 16)
             found = [partial_save(store, job, file, number) for number in (20, 21)]
             require((read := job.read(WHOLE, file)).status in (OK, NOT_COMMITTED), f"the read of {file} gives {read}")
