@@ -1034,4 +1034,4 @@ These have had no second reader.
   The case now demands `CONFLICT`. A new one demands the old result of the same import without a going back.
 - The simulator's model of the guard follows each checkpoint's true parent, and no longer compares numbers. It demands a refusal wherever it allows one.
 - `testing/check` allows that `CONFLICT` after a removal of what the job knew, also once another job has saved a higher number.
-- `kept` in `folder/trap.py` passes over the new note of rot, which is no checkpoint.
+- `kept` in `folder/trap.py` passes over the new note of rot, which is no checkpoint. The simulator allows that note wherever it allows the other two.

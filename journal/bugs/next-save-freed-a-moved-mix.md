@@ -12,3 +12,4 @@ A hard link to the mix would have shown when that has gone, but it would keep th
 **Test.** `stored/next_save_at_the_old_name_frees_a_moved_mix`.
 
 **Cost.** Nothing shows whether the version was moved or removed. So each crash in doubt that is followed by a script's `mv` or `rm` leaves two symbolic links in `sheaf-incomplete/`, until the user removes them.
+To drop the oldest would accept a mix by a guess. The note has the version's size and time, so it refuses no new file that gets the same inode.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use sheaf_core::folder::{
     ARRAYS_SUFFIX, CHANGING_DIR, CHECKPOINTS_SUFFIX, DAMAGED_DIR, DESCRIPTION, DRAFTS_DIR,
     FEW_FILES, JOBS_DIR, OWN_DIR, RESERVE_DIR, RUNS_DIR, damage_note, flat_image, object_path,
-    parse_object, rot_note,
+    outer_rot_note, parse_object, parse_outer_rot_note, rot_note,
 };
 use sheaf_core::{Checkpoint, ObjectId};
 use sheaf_folder::Folder;
@@ -129,8 +129,12 @@ fn check_at_most(world: &World, file: &File, most: usize) {
     let whole = kept.iter().filter(|image| history.damage(image.attempt) < Damage::Object);
     let is_known_rotten = |image: &Image| {
         let dir = format!("{}{CHECKPOINTS_SUFFIX}/{}", file.name, image.number);
-        let notes =
-            [rot_note(&dir, image.attempt), damage_note(&file.key(), image.number, image.attempt)];
+        let outer = format!("{}/{}", parent_dir(&dir), outer_rot_note(image.number, image.attempt));
+        let notes = [
+            rot_note(&dir, image.attempt),
+            outer,
+            damage_note(&file.key(), image.number, image.attempt),
+        ];
         let is_noted = notes.iter().any(|note| world.folder.tree.lock().find(note).is_some());
         is_noted && history.damage(image.attempt) == Damage::Bytes
     };
@@ -196,6 +200,10 @@ async fn examine_data(world: &World, host: &Host, files: &[File]) -> Result<(), 
             unexamined.extend(world.folder.has_lost_power().then(|| format!("{dir}/turn")));
             unexamined.extend(paths(world).into_iter().filter(is_late));
         }
+        let is_note = |path: &String| {
+            path.strip_prefix(&format!("{checkpoints}/")).and_then(parse_outer_rot_note).is_some()
+        };
+        needed.extend(paths(world).into_iter().filter(is_note));
         needed.insert(checkpoints);
     }
     let is_needed =

@@ -253,6 +253,10 @@ impl InFolder {
         let pin = attempt.pin_at_save(checkpoint.number);
         let mut checkpoint = KeptCheckpoint { replaces, pin, save: progress, ..checkpoint };
         checkpoint.prepare_commit(policy.keep.get(), attempt.keep_every());
+        // A version that it names yields its room at once. None may do so until this one has been read back.
+        if let Some(save) = checkpoint.save.as_mut().filter(|save| is_unread && !save.is_in_doubt) {
+            save.earlier = Default::default();
+        }
         let earlier = base.as_ref().map(Found::numbers_so_far).unwrap_or_default();
         let says_keep = attempt.context.cluster.folder.is_some_and(|it| it.keep.is_some());
         let keep_lost_with = base.filter(|_| !says_keep).and_then(|base| base.keep_lost_with());

@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::{
-    CHECKPOINTS_SUFFIX, DAMAGED_DIR, OWN_DIR, RESERVE_DIR, ROT_NOTE, work_dir_around,
+    CHECKPOINTS_SUFFIX, DAMAGED_DIR, OWN_DIR, RESERVE_DIR, ROT_NOTE, parse_outer_rot_note,
+    work_dir_around,
 };
 use sheaf_core::folder::{FROM_DIR, FromSight, Stamp};
 use sheaf_fs::{
@@ -167,7 +168,8 @@ impl Client {
     async fn make<T: Send + 'static>(&self, path: &str, work: impl Work<T>) -> io::Result<T> {
         let is_for_note = [OWN_DIR, DAMAGED_DIR].contains(&path)
             || sheaf_fs::parent_dir(path) == DAMAGED_DIR
-            || path.contains(ROT_NOTE);
+            || path.contains(ROT_NOTE)
+            || path.rsplit('/').next().and_then(parse_outer_rot_note).is_some();
         // The driver verifies the copies of the folder.
         let verifies = self.process.name == "verify" || self.process.site == Site::Driver;
         match is_for_note && verifies {
