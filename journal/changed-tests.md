@@ -1035,3 +1035,7 @@ These have had no second reader.
 - The simulator's model of the guard follows each checkpoint's true parent, and no longer compares numbers. It demands a refusal wherever it allows one.
 - `testing/check` allows that `CONFLICT` after a removal of what the job knew, also once another job has saved a higher number.
 - `kept` in `folder/trap.py` passes over the new note of rot, which is no checkpoint. The simulator allows that note wherever it allows the other two.
+
+## Beside the work on speed
+
+- `servers/damaged_copy_passes_for_a_torn_one` and `servers/recovery_takes_a_damaged_copy_for_the_newest` give `sheaf recover` the `--without` that it now names. They ask for the same outcome.
