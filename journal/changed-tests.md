@@ -1032,7 +1032,8 @@ These have had no second reader.
 
 - `interfaces/partial_save_after_going_back_mixes_two_states` demanded that a job which had saved 15 inherit from an import as 16, after the file had gone back to 5. That was the rule by numbers, and row 74 forbids it.
   The case now demands `CONFLICT`. A new one demands the old result of the same import without a going back.
-- The simulator's model of the guard follows each checkpoint's true parent, and no longer compares numbers. It demands a refusal wherever it allows one.
+- The simulator's model of the guard follows each checkpoint's true parent, and no longer compares numbers. It demands a refusal wherever it allows one, with one exception that row 10 now has:
+  another job has saved over a checkpoint whose description was lost, so that nothing shows what follows what. One seed in 5,000 of `segments` meets that.
 - `testing/check` allows that `CONFLICT` after a removal of what the job knew, also once another job has saved a higher number.
 - `kept` in `folder/trap.py` passes over the new note of rot, which is no checkpoint. The simulator allows that note wherever it allows the other two.
 

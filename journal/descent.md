@@ -34,6 +34,6 @@ A job that reloads two time levels, 20 and then 10, may go on from either.
 ## What is not proved
 
 A checkpoint has at most 1,024 other tips. It has none if its base was saved by 0.3.0, or if the base's description could not be read. The guard then refuses, and says that the file *may* have gone back.
-To fall back on numbers there would have refused nothing new, but a guess must not accept.
+To fall back on numbers there would have refused nothing new, but a guess must not accept. One seed in 5,000 of the simulator's `segments` is refused so, after a lost description.
 
 Through MPI-IO, a later close of the job's own unbroken series passes without a look at the record, as before. So thousands of ranks may close in turn.

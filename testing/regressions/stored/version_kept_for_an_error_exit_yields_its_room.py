@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Row 253. With SHEAF_KEEP=1, a close that writes less than the one before keeps the version before it, in case its job exits with an
-error. That version must go with the next commit, and a folder with room for only two must still take every save. Needs root, for a tmpfs."""
+error. That version must go with the next commit, and a folder with room for only two must still take every save.
+Needs root, for a tmpfs."""
 import sys
 
 from steps import HERE, Folder, MiB, take, verdict

@@ -65,6 +65,19 @@ impl KnownToJobs {
             .collect()
     }
 
+    /// Whether only a description that `is_lost` could show that `base` follows what the job of `call` knows.
+    pub fn is_hidden(
+        &self,
+        call: &Call,
+        base: &Image,
+        is_lost: impl Fn(AttemptId) -> bool,
+    ) -> bool {
+        let Some(Known { last, older }) = self.known.get(&key_of(call)) else { return false };
+        let (oldest, _) = older.last().unwrap_or(last);
+        let ancestors = self.line((base.number, base.attempt)).into_iter().skip(1);
+        ancestors.take_while(|(number, _)| number >= oldest).any(|(_, attempt)| is_lost(attempt))
+    }
+
     /// Whether `call` is a partial save that must not inherit from `base`.
     pub fn forbids(&self, call: &Call, base: Option<&Arc<Image>>) -> bool {
         let plan = &call.plan;

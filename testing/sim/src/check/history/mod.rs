@@ -23,7 +23,7 @@ use self::known::KnownToJobs;
 use crate::Promise;
 use crate::fault_log::{Ended, Span};
 use crate::pattern::{File, Plan, Verb};
-use crate::world::World;
+use crate::world::{Damage, World};
 
 /// A committed checkpoint, as it must read.
 #[derive(Clone)]
@@ -465,7 +465,11 @@ impl Model {
         let has_gone_back = error.status == Status::Conflict
             && self.states_during(call).iter().any(|state| {
                 let base = self.folder.parent(call.attempt.run, &call.plan.file.name, state);
+                let is_lost = |attempt| self.folder.damage(attempt) == Damage::Description;
+                let is_hidden = |base: &Image| self.known_to_jobs.is_hidden(call, base, is_lost);
                 self.known_to_jobs.forbids(call, base.as_ref())
+                    || (error.message.contains("gone back")
+                        && base.as_deref().is_some_and(is_hidden))
             });
         if is_interrupted || follows || is_in_the_way || has_gone_back {
             Ok(())
