@@ -94,6 +94,7 @@ Older entries use words that the code has since dropped:
 | [last-steps](last-steps.md) | A call that commits nothing chooses its safeguard at the last moment |
 | [leader-state-machine](leader-state-machine.md) | The protocol of ranks and leaders is four state machines, and a model runs the two that decide outcomes |
 | [durability-state-machine](durability-state-machine.md) | Making a checkpoint durable is one state machine, which the coordinator and the model both run |
+| [hedging-busy-servers](hedging-busy-servers.md) | A stripe that has fallen behind is rebuilt only if its server stands out among the others |
 | [hedging-state-machine](hedging-state-machine.md) | When to fetch or send a stripe elsewhere is decided without I/O, and a model checks every read of a small group |
 | [time-limits](time-limits.md) | Every time limit is named in one module, which tests the orderings between them |
 | [reconnecting](reconnecting.md) | Leaders dial again and repeat their requests, so a job outlasts its connections |

@@ -4,6 +4,7 @@
 mod discard;
 mod pace;
 mod parity;
+mod patience;
 mod placing;
 mod reader;
 mod rebuild;
@@ -34,8 +35,10 @@ use sheaf_core::placement::Placement;
 use sheaf_core::quorum::{Copies, Quorums};
 use sheaf_core::retry::Supply;
 use sheaf_core::{AttemptId, Cluster, Epoch, ServerId, SheafError, Status, timeouts};
+use sheaf_net::os::recent_shortage;
 use sheaf_net::{Budget, Host, LinkError, Peer, Watched};
 
+use self::patience::Patience;
 pub use self::reader::{OthersWait, Reader};
 pub use self::rebuild::{Originals, Rebuild, Rebuilt};
 use self::remote::EarlySeal;
@@ -60,6 +63,7 @@ pub struct Servers {
     /// The servers that have said that their disks have failed, and have not been well since.
     failed_disks: Mutex<BTreeSet<ServerId>>,
     stalls: Arc<Mutex<Stalls>>,
+    patience: Mutex<Patience>,
     out_of_touch_refusals: AtomicU64,
 }
 
@@ -83,6 +87,7 @@ impl Servers {
             peers: cluster.servers.iter().map(remote).collect(),
             failed_disks: Mutex::default(),
             stalls,
+            patience: Mutex::new(Patience::new(cluster)),
             out_of_touch_refusals: AtomicU64::new(0),
         })
     }
@@ -191,13 +196,19 @@ impl Servers {
         }
     }
 
-    /// If `error` says that too few servers are available, adds why the first of them is down.
-    pub fn explain(&self, error: SheafError) -> SheafError {
-        match self.peers.iter().find_map(|(id, peer)| Some((id, peer.last_error()?))) {
-            Some((id, why)) if error.status == Status::Unavailable => {
-                error.status.because(format!("{error} (server {id} is down: {why})"))
-            }
-            _ => error,
+    /// If `error` says that something is unavailable, adds what this process knows of the cause: why the first
+    /// server is down, and that it has lacked descriptors. To its peers, that lack looks like a cut link.
+    pub fn explain(&self, mut error: SheafError) -> SheafError {
+        if error.status != Status::Unavailable {
+            return error;
+        }
+        if let Some((id, why)) = self.peers.iter().find_map(|(id, it)| Some((id, it.last_error()?)))
+        {
+            error = error.status.because(format!("{error} (server {id} is down: {why})"));
+        }
+        match recent_shortage().filter(|advice| !error.message.contains(advice)) {
+            Some(advice) => error.status.because(format!("{error} (Sheaf was {advice})")),
+            None => error,
         }
     }
 

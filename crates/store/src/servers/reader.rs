@@ -14,7 +14,7 @@ use futures::future::{Either, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use parking_lot::Mutex;
-use sheaf_core::hedge::{GroupRead, ReadAction, ReadEvent, StoreError};
+use sheaf_core::hedge::{FetchId, GroupRead, ReadAction, ReadEvent, StoreError, TimerId};
 use sheaf_core::image::{Blob, Entry, Group, LostParts};
 use sheaf_core::memory::NoMemory;
 use sheaf_core::message::server::Read;
@@ -34,6 +34,9 @@ const LEAST_IN_HALF: usize = 4;
 
 /// A range of the stripe with some index in its group.
 type StripeRange = (usize, ByteRange);
+
+/// The fetches of one read that have not ended, each with its server and the time at which it was sent.
+type Unanswered = Mutex<Vec<(FetchId, ServerId, Duration)>>;
 
 /// Who provides the memory for any stripes that a read has to rebuild.
 #[derive(Clone, Copy, PartialEq)]
@@ -141,6 +144,7 @@ impl Reader {
         memory: RebuildMemory,
     ) -> Result<Vec<Bytes>, SheafError> {
         let Servers { host, cluster, .. } = &*self.servers;
+        let unanswered = Unanswered::default();
         let (permit, mut pending) = (OnceLock::new(), FuturesUnordered::new());
         let mut read =
             GroupRead::new(group, wanted, timeouts::lone_stripe_hedge(cluster), host.now());
@@ -148,13 +152,14 @@ impl Reader {
         loop {
             match read.next_action(host.now(), |stripe| self.is_suspect(group, stripe))? {
                 ReadAction::Fetch(id, stripe, range) => {
+                    unanswered.lock().push((id, group.stripes[stripe].server, host.now()));
                     let into = places.remove(&(stripe, range));
                     let fetch = self.fetch(group, stripe, range, into);
                     pending
                         .push(Either::Left(fetch.map_ok(move |got| ReadEvent::Fetched(id, got))));
                 }
                 ReadAction::StartTimer(id, limit) => {
-                    let timer = host.sleep(limit).map(move |()| Ok(ReadEvent::TimerFired(id)));
+                    let timer = self.timer(id, limit, &unanswered).map(Ok);
                     pending.push(Either::Right(Either::Left(timer)));
                 }
                 ReadAction::ReserveMemory if memory == RebuildMemory::Reserved => {
@@ -175,6 +180,9 @@ impl Reader {
                 ReadAction::Wait => {
                     let mut ready = pending.next().await;
                     while let Some(event) = ready {
+                        if let Ok(ReadEvent::Fetched(ended, _)) = &event {
+                            unanswered.lock().retain(|(id, ..)| id != ended);
+                        }
                         read.handle(event?)?;
                         ready = pending.next().now_or_never().flatten();
                     }
@@ -182,6 +190,28 @@ impl Reader {
                 ReadAction::Done(chunks) => return Ok(chunks),
             }
         }
+    }
+
+    /// Runs out after `limit`, and for the wanted stripes only once one of the `unanswered` fetches stands out.
+    /// A late source needs no such care, since one more read replaces it.
+    async fn timer(&self, id: TimerId, limit: Duration, unanswered: &Unanswered) -> ReadEvent {
+        let Servers { host, patience, .. } = &*self.servers;
+        let mut pause = limit;
+        while !pause.is_zero() {
+            // Another read may find the same server out meanwhile, so no pause is longer than the first.
+            host.sleep(pause.min(limit)).await;
+            let now = host.now();
+            let time_left = |(_, server, sent): &(_, _, Duration)| {
+                patience.lock().time_left(*server, now.saturating_sub(*sent), now)
+            };
+            pause = match id {
+                TimerId::Wanted => {
+                    unanswered.lock().iter().map(time_left).min().unwrap_or_default()
+                }
+                TimerId::Sources(_) => Duration::ZERO,
+            };
+        }
+        ReadEvent::TimerFired(id)
     }
 
     /// Puts in `permit` the memory that rebuilding may need on top of the `wanted` ranges.
@@ -249,6 +279,7 @@ impl Reader {
         let checksum = Some(stripe.checksum);
         let request = Read { object: stripe.object, offset, length: range.len() as u32, checksum };
         let bulk = Bulk { reply_into, ..Bulk::default() };
+        let sent = self.servers.host.now();
         let reply = async {
             let server = self.servers.peer(stripe.server)?;
             server.read(&request, bulk, || self.holds_up_others(server)).await
@@ -256,6 +287,12 @@ impl Reader {
         Ok(match reply.await {
             Ok((Ok(()), bytes)) if bytes.len() as u64 == range.len() => {
                 self.traffic.fetch_add(range.len(), Relaxed);
+                let now = self.servers.host.now();
+                self.servers.patience.lock().note_answer(
+                    stripe.server,
+                    now.saturating_sub(sent),
+                    now,
+                );
                 Ok(bytes)
             }
             Ok((Ok(()), _)) => Err(StoreError::NoAnswer(stripe.server, "a short answer".into())),

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod busy_servers;
 mod catalog_away;
 mod fencing;
 mod hedging;

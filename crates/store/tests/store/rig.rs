@@ -39,6 +39,16 @@ pub struct Disk {
     stripes: Mutex<BTreeMap<(ObjectId, u64), Bytes>>,
     has_heard_of_fence: Mutex<bool>,
     lacks_catalog: Watched<bool>,
+    reads: Mutex<Reads>,
+}
+
+/// A server answers reads one after another.
+#[derive(Default)]
+struct Reads {
+    each_takes: Duration,
+    busy_until: Duration,
+    /// How long each has had to wait.
+    waits: Vec<Duration>,
 }
 
 impl Disk {
@@ -56,6 +66,31 @@ impl Disk {
 
     pub fn make_syncs_take(&self, length: Duration) {
         *self.sync_takes.lock() = length;
+    }
+
+    pub fn make_reads_take(&self, length: Duration) {
+        self.reads.lock().each_takes = length;
+    }
+
+    /// Puts other work of this `length` in its queue of reads, and says how long the queue then is.
+    pub fn keep_busy(&self, length: Duration) -> Duration {
+        let (now, mut reads) = (self.host.now(), self.reads.lock());
+        reads.busy_until = reads.busy_until.max(now) + length;
+        reads.busy_until.saturating_sub(now)
+    }
+
+    /// How long each read that it was asked for has had to wait.
+    pub fn read_waits(&self) -> Vec<Duration> {
+        self.reads.lock().waits.clone()
+    }
+
+    async fn queue_read(&self) {
+        let length = self.reads.lock().each_takes;
+        let wait = self.keep_busy(length);
+        self.reads.lock().waits.push(wait);
+        if !wait.is_zero() {
+            self.host.sleep(wait).await;
+        }
     }
 
     pub fn restart_before_seals(&self, count: u32) {
@@ -118,6 +153,7 @@ impl Disk {
                 Ok(Stored { boot: Boot(1), taken, follows: None })
             })
             .on(|disk, Incoming::<Read> { request, .. }| async move {
+                disk.queue_read().await;
                 disk.until_working().await;
                 let start = request.offset % STRIPE as u64;
                 let stripe = disk.stripes.lock()[&(request.object, request.offset - start)].clone();
@@ -157,6 +193,7 @@ impl Rig {
                 stripes,
                 has_heard_of_fence,
                 lacks_catalog,
+                reads: Mutex::default(),
             };
             disks.push(Arc::new(disk));
             let address = format!("s{id}:1");
@@ -217,7 +254,7 @@ impl Rig {
     }
 }
 
-fn object(serial: u32) -> ObjectId {
+pub fn object(serial: u32) -> ObjectId {
     ObjectId { attempt: AttemptId { run: RunId(1), call: Call(1) }, epoch: Epoch(1), serial }
 }
 
