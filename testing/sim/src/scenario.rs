@@ -143,6 +143,9 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::RollingRestart | Scenario::TimedRoll | Scenario::OneRoll => {
             return rolling_restart::play(world, host, scenario).await;
         }
+        Scenario::Tail | Scenario::WideTail => {
+            return crate::scripted::tail::play(world, scenario).await;
+        }
         Scenario::UnsealedDraft => return crate::scripted::unsealed_draft::play(world, host).await,
         Scenario::SilentNode => {
             return silent_node::play(world, host).await;
@@ -172,6 +175,7 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
             return crate::scripted::late_ends::crawl_through_aggregators(world).await;
         }
         Scenario::ShortStall => return crawling::stall_briefly(world).await,
+        Scenario::Waves => return crate::scripted::waves::play(world).await,
         Scenario::UnevenCrawl => return crawling::stall_in_turn(world).await,
         Scenario::RoomReturns => return room_returns::play(world).await,
         Scenario::RivalAndDeadJob => return room_returns::lose_to_rival(world).await,

@@ -4,10 +4,14 @@ mod assign;
 mod checks;
 mod fencer;
 mod late_files;
+mod losses;
 mod quiet;
+mod rounds;
+mod tail;
 #[cfg(test)]
 mod tests;
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -29,14 +33,18 @@ use self::checks::Checks;
 use self::fencer::Fencer;
 use self::late_files::LateFiles;
 use self::quiet::Probes;
+use self::rounds::Feed;
+use self::tail::Tail;
 use crate::attempt::Attempt;
 use crate::events;
+use crate::planner::Rounds;
 use crate::task::PlannedTask;
 
 /// Some tasks, while the aggregators do them.
 struct Dispatch<'d, 'a> {
     attempt: &'d mut Attempt<'a>,
-    tasks: &'d [PlannedTask],
+    tasks: Cow<'d, [PlannedTask]>,
+    feed: Option<Feed>,
     schedule: Schedule,
     results: Vec<Option<TaskResult>>,
     /// For each running grant, the handle that withdraws its request.
@@ -45,6 +53,7 @@ struct Dispatch<'d, 'a> {
     checks: Checks,
     late_files: Option<LateFiles>,
     probes: Option<Probes>,
+    tail: Tail<'a>,
     tries: TaskTries,
     /// The tasks that the servers have failed, and that must still be done.
     failed_by_servers: BTreeSet<usize>,
@@ -67,19 +76,31 @@ impl Attempt<'_> {
         tasks: &[PlannedTask],
         domains: Domains,
     ) -> Result<Vec<TaskResult>, SheafError> {
-        if self.pool.aggregators.is_empty() && !tasks.is_empty() {
+        self.dispatch_beside(tasks, domains, None).await
+    }
+
+    /// As [`Self::dispatch`], beside the tasks of any `rounds`, whose results come last.
+    pub async fn dispatch_beside(
+        &mut self,
+        tasks: &[PlannedTask],
+        domains: Domains,
+        rounds: Option<Rounds>,
+    ) -> Result<Vec<TaskResult>, SheafError> {
+        if self.pool.aggregators.is_empty() && (!tasks.is_empty() || rounds.is_some()) {
             return Err(Status::Unavailable.because("the cluster file has no server in service"));
         }
         let mut dispatch = Dispatch {
             schedule: self.schedule(tasks, domains),
             started: self.context.host.now(),
-            goal: self.goal(tasks),
+            goal: if rounds.is_some() { self.report.bytes } else { self.goal(tasks) },
             fencer: Fencer::new(self.context, self.id, self.target.clone()),
             checks: Checks::default(),
             late_files: LateFiles::of(self, tasks),
             probes: Probes::of(self),
+            tail: Tail::of(self, tasks),
             attempt: self,
-            tasks,
+            tasks: tasks.into(),
+            feed: rounds.map(|rounds| Feed::new(rounds, tasks.len())),
             results: vec![None; tasks.len()],
             withdrawals: BTreeMap::new(),
             tries: TaskTries::default(),
@@ -89,6 +110,7 @@ impl Attempt<'_> {
             gave_up: None,
             output: BTreeMap::new(),
         };
+        dispatch.spare_slow_nodes();
         let retry = dispatch.attempt.retry.clone();
         let _ticker = retry.ticker();
         // A repair mends what it can, however long the rest takes to fail.
@@ -97,6 +119,7 @@ impl Attempt<'_> {
             true => retry.while_servers_last(dispatch.run()).await,
             false => dispatch.run().await,
         };
+        dispatch.end_tail();
         if result.as_ref().is_err_and(may_pass) {
             retry.refuse(dispatch.last_failed.take());
         }
@@ -106,7 +129,8 @@ impl Attempt<'_> {
     }
 
     /// As [`Self::dispatch`], for the tasks that rebuild what `machine` has `lost`. What one of the `saves`
-    /// wrote is taken from the ranks again, where parity would read a whole group for each stripe.
+    /// wrote is taken from the ranks again, where parity would read a whole group for each stripe. Only a
+    /// slow node is spared that, if parity surely covers the loss.
     pub async fn rebuild(
         &mut self,
         machine: &MakeDurable,
@@ -114,9 +138,13 @@ impl Attempt<'_> {
         saves: &[PlannedTask],
     ) -> Result<Vec<TaskResult>, SheafError> {
         let saves: BTreeMap<_, _> = saves.iter().filter_map(|it| Some((it.cell()?, it))).collect();
+        let servers = BTreeSet::from_iter(lost.iter().map(|(server, _)| *server));
+        let is_covered = servers.len() <= self.policy.parity.into();
         let from_ranks = |task: &Task| {
             let Task::Rebuild(segment, lost, _) = task else { return None };
-            saves.get(&machine.cell_that_wrote(segment)?)?.mending(segment, lost)
+            let save = saves.get(&machine.cell_that_wrote(segment)?)?;
+            let is_slow = save.stats.sole_holder().is_some_and(|it| self.slow_nodes.contains(&it));
+            save.mending(segment, lost).filter(|_| !(is_slow && is_covered))
         };
         let plan = |task| from_ranks(&task).unwrap_or_else(|| PlannedTask::on_servers(task));
         let tasks: Vec<_> = machine.rebuild_tasks(lost).into_iter().map(plan).collect();
@@ -146,7 +174,7 @@ impl Dispatch<'_, '_> {
         let mut running = FuturesUnordered::new();
         let mut questions = FuturesUnordered::new();
         let mut probes = FuturesUnordered::new();
-        while !self.schedule.is_done() && self.gave_up.is_none() {
+        while self.has_tasks_left()? && self.gave_up.is_none() {
             for aggregator in self.aggregators_to_probe(host.now()) {
                 probes.push(async move { (aggregator, pool.answers_probe(aggregator).await) });
             }
@@ -164,6 +192,7 @@ impl Dispatch<'_, '_> {
                 self.withdrawals.insert(grant.epoch, withdrawal);
                 running.push(async move { (grant, answer.await) });
             };
+            self.begin_early_rebuilds();
             let next_check = self.late_files.as_ref().map(|files| files.next_check);
             let wake = self.schedule.next_wake(now).into_iter().chain(next_check);
             let wake = wake.chain(self.probes.as_ref().map(|probes| probes.next_check));
@@ -181,6 +210,7 @@ impl Dispatch<'_, '_> {
                 }
                 Some((grant, answer)) = questions.next() => self.checked(grant, answer),
                 Some((aggregator, answered)) = probes.next() => self.probed(aggregator, answered),
+                news = self.tail.news() => self.take_news(news)?,
                 () = host.sleep(wake) => {}
             }
         }
@@ -252,10 +282,11 @@ impl Dispatch<'_, '_> {
         is_own || self.attempt.yielding.is_some()
     }
 
-    fn finished(&mut self, grant: Grant, result: TaskResult) {
+    fn finished(&mut self, grant: Grant, mut result: TaskResult) {
         let now = self.attempt.context.host.now();
         let Some(rivals) = self.schedule.finished(grant.epoch, now) else { return };
-        if let Ok(done) = &result {
+        if let Ok(done) = &mut result {
+            self.feed.iter_mut().for_each(|feed| feed.finished(grant.task, done));
             let node = self.tasks[grant.task].stats.sole_holder();
             events::task_done(self.attempt.id, grant, node, done.bytes, self.started..now);
             self.attempt.report.traffic += done.traffic;
@@ -268,6 +299,7 @@ impl Dispatch<'_, '_> {
             }
             let (bytes, last) = self.output.entry(grant.aggregator).or_default();
             (*bytes, *last) = (*bytes + done.bytes, now);
+            self.note_for_tail(grant, now);
             self.tries.works(grant.aggregator);
             self.failed_by_servers.remove(&grant.task);
             self.attempt.retry.task_done(grant.task);
