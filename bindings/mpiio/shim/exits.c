@@ -22,18 +22,6 @@ __attribute__((destructor)) static void note_exit_without_finalizing(void) {
     if (!is_finalizing && !has_noted_failure) note_failure(EXIT_FAILURE, NULL);
 }
 
-/* A handler's signal is blocked while it runs. */
-static bool may_be_in_signal_handler(void) {
-    sigset_t blocked;
-    pthread_sigmask(SIG_BLOCK, NULL, &blocked);
-    for (int number = 1; number < NSIG; number++) {
-        struct sigaction action;
-        if (sigismember(&blocked, number) != 1 || sigaction(number, NULL, &action) != 0) continue;
-        if (action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN) return true;
-    }
-    return false;
-}
-
 /* MPI ends a rank by itself if the launcher or another rank has been killed. */
 static bool is_within_mpi(void *caller) {
     static const char *const libraries[] = {"libmpi", "libopen-", "libpmi", "mca_"};
@@ -51,7 +39,7 @@ static _Noreturn void leave(int signal __attribute__((unused))) {
 /* A little over ERROR_EXIT, for which ending_with_error waits. */
 enum { LONGEST_LEAVING_SECONDS = 65 };
 
-/* A handler that leaves its signal unblocked may have interrupted malloc, and the process must still end. */
+/* A signal's handler may have interrupted malloc, and the process must still end. */
 static void leave_in_time(int status) {
     leaving_status = status;
     sigaction(SIGALRM, &(struct sigaction){.sa_handler = leave}, NULL);
@@ -62,14 +50,13 @@ static void leave_in_time(int status) {
     alarm(LONGEST_LEAVING_SECONDS);
 }
 
-/* Follows a call that runs no exit handler, such as Python's os._exit. If a signal or MPI has led to that, no
- * exception has closed a file, and it is like a kill. */
+/* Follows a call that runs no exit handler, such as Python's os._exit. Only MPI's own is like a kill. A signal's
+ * handler may have closed a file in the middle of a save, as an exception does. */
 static void note_sudden_exit(int status, void *caller) {
     /* A child of vfork comes here too, and shares this memory. */
     if (getpid() != rank_process || has_noted_failure || (status == 0 && is_finalizing)) return;
-    if (may_be_in_signal_handler() || is_own_call(caller) || is_within_mpi(caller)) return;
     leave_in_time(status);
-    note_failure(EXIT_FAILURE, NULL);
+    if (!is_own_call(caller) && !is_within_mpi(caller)) note_failure(EXIT_FAILURE, NULL);
 }
 
 #define SUDDEN_EXIT(function)                                                                      \

@@ -3,6 +3,7 @@
  *   field:PATH:LETTER:N (one open for field N)   h5save, h5half and h5field (the same through HDF5)
  *   read:PATH (MPI-IO)   plain:PATH (fopen)   h5read:PATH   look:PATH   delete:PATH   unlink:PATH   rename:OLD:NEW   mkdir:PATH
  *   reopen:PATH (writes nothing)   rmdir:PATH   sh:COMMAND   kill   exit:STATUS   abort
+ *   block (blocks a signal that has a handler)   signal (leaves by _exit in a handler)
  *   stop (exit(0) without MPI_Finalize)   _exit:STATUS   lastexit (only the last rank exits with 1) */
 #include <hdf5.h>
 #include <mpi.h>
@@ -81,6 +82,12 @@ static const char *load(const char *verb, const char *path) {
     return found;
 }
 
+static const sigset_t *only(int number) {
+    static sigset_t set;
+    sigemptyset(&set), sigaddset(&set, number);
+    return &set;
+}
+
 int main(int count, char **steps) {
     MPI_Init(NULL, NULL);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -100,6 +107,8 @@ int main(int count, char **steps) {
         else if (IS("kill")) raise(SIGKILL);
         else if (IS("exit")) return MPI_Finalize(), atoi(path);
         else if (IS("stop")) exit(0);
+        else if (IS("block")) signal(SIGUSR1, _exit), sigprocmask(SIG_BLOCK, only(SIGUSR1), NULL);
+        else if (IS("signal")) signal(SIGUSR1, _exit), raise(SIGUSR1);
         else if (IS("_exit")) _exit(atoi(path));
         else if (IS("lastexit")) return MPI_Finalize(), rank == ranks - 1;
         else if (IS("abort")) MPI_Abort(MPI_COMM_WORLD, 1);
