@@ -40,6 +40,8 @@ Older entries use words that the code has since dropped:
 | [scattering](scattering.md) | A restart on another grid reads each segment once, and scatters it |
 | [one-restart](one-restart.md) | A restart reads each byte on the node that wants most of it, in tasks that get smaller |
 | [sheets](sheets.md) | A node that wants nearly all of a range reads it as it lies, and merges no lists |
+| [few-nodes](few-nodes.md) | A large restart among a few nodes is scattered too, and the others copy less |
+| [past-the-cache](past-the-cache.md) | Each thread times its copies, and bypasses the cache only if that is faster |
 | [deputies](deputies.md) | The root gives its tasks through a deputy for each group of nodes |
 | [one-checksum](one-checksum.md) | A server sums each byte once |
 | [tiny-pieces](tiny-pieces.md) | Piece lists are compact, and one that is repeated is not sent again |
@@ -96,6 +98,7 @@ Older entries use words that the code has since dropped:
 | [last-steps](last-steps.md) | A call that commits nothing chooses its safeguard at the last moment |
 | [leader-state-machine](leader-state-machine.md) | The protocol of ranks and leaders is four state machines, and a model runs the two that decide outcomes |
 | [durability-state-machine](durability-state-machine.md) | Making a checkpoint durable is one state machine, which the coordinator and the model both run |
+| [hedging-busy-servers](hedging-busy-servers.md) | A stripe that has fallen behind is rebuilt only if its server stands out among the others |
 | [hedging-state-machine](hedging-state-machine.md) | When to fetch or send a stripe elsewhere is decided without I/O, and a model checks every read of a small group |
 | [time-limits](time-limits.md) | Every time limit is named in one module, which tests the orderings between them |
 | [reconnecting](reconnecting.md) | Leaders dial again and repeat their requests, so a job outlasts its connections |
@@ -149,6 +152,7 @@ Older entries use words that the code has since dropped:
 | [the-mark](the-mark.md) | Closes are never added up. One that leaves old bytes marks the file, and every later close is in doubt. It replaces the phases of provisional closes |
 | [one-judge](one-judge.md) | A rank's plain open gets the checks of `MPI_File_open`, for the inode that it has opened |
 | [going-back-between-opens](going-back-between-opens.md) | A close that would inherit bytes fails if the file has gone back since its job's last open |
+| [descent](descent.md) | Each checkpoint records the last commit of every process in its past, so a partial save's base is proved to follow what its job knows |
 | [held-writes](held-writes.md) | Collective writes stay with their ranks, as a part of the overlay that any rank can collect |
 | [mpiio-closes](mpiio-closes.md) | Every close commits, by joining its own draft a second time; the engine leaves the binding |
 | [mpiio-rules](mpiio-rules.md) | A thread in rank 0 serves the shared pointer, atomic mode and nonblocking collectives |

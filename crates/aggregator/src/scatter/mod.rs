@@ -17,7 +17,7 @@ use sheaf_core::image::{Entry, Segment};
 use sheaf_core::message::aggregator::{AggregatorError, Cell, Done};
 use sheaf_core::message::post::{Clearing, Content, Letter, Offer, Pass, Reply, Wanted};
 use sheaf_core::plan::{Allowance, Instalment};
-use sheaf_core::scatter::{Dab, Groups, KEEPERS, Offered, Offers, Pages, Survey};
+use sheaf_core::scatter::{Dab, Groups, KEEPERS, Offered, Offers, Pages, Survey, joined};
 use sheaf_core::{AttemptId, NodeId, Status};
 use sheaf_net::{Budget, JoinHandle, Permit, Step};
 use sheaf_store::{Excerpt, SegmentReader, StoredWindow};
@@ -111,7 +111,7 @@ impl Scattering {
             if allowance.rest.is_some() {
                 break;
             }
-            let mut entries = self.entries(band, segment).await?;
+            let mut entries = joined(&self.resources.cluster, self.entries(band, segment).await?);
             // Otherwise all nodes would ask the same keeper at the same time. Every instalment of the task
             // must find the same order.
             let name = u64::from(segment.id.epoch.0) << 32 | u64::from(segment.id.serial);

@@ -29,7 +29,7 @@ impl<'a> RunningCall<'a> {
         let outcome = self.attempt.decide(Ok(self.attempt.report.clone())).await;
         let outcome = outcome.inspect(|report| events::loaded(self.attempt.id, &file, report));
         if let Some(report) = outcome.as_ref().ok().filter(|_| summary.bytes > 0) {
-            self.known_files.note(&file, report);
+            self.known_files.note_read(&file, hold.kept(), number.is_none());
             let context = self.attempt.context;
             context.backend.foresee_save(context, self.attempt.id.run, &file, report.file_size);
         }

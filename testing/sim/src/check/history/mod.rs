@@ -23,7 +23,7 @@ use self::known::KnownToJobs;
 use crate::Promise;
 use crate::fault_log::{Ended, Span};
 use crate::pattern::{File, Plan, Verb};
-use crate::world::World;
+use crate::world::{Damage, World};
 
 /// A committed checkpoint, as it must read.
 #[derive(Clone)]
@@ -396,6 +396,9 @@ impl Model {
 
     /// The image that `attempt` adds to the file `name`, which is in `state`.
     fn commit(&mut self, name: &str, state: &State, attempt: AttemptId) -> Verdict<Image> {
+        let newest = self.folder.parent(attempt.run, name, state);
+        let newest = newest.as_ref();
+        self.known_to_jobs.note_commit(attempt, newest);
         if self.drafts.contains_key(&attempt.run) {
             return self.commit_draft(name, state, attempt);
         }
@@ -405,8 +408,6 @@ impl Model {
         if call.status().is_some() || call.plan.defect.is_some() {
             return wrong("although it failed, or should have");
         }
-        let newest = self.folder.parent(attempt.run, name, state);
-        let newest = newest.as_ref();
         if !self.committed.insert(attempt) || newest.is_some_and(|old| old.number >= number) {
             return wrong("out of order");
         }
@@ -464,7 +465,11 @@ impl Model {
         let has_gone_back = error.status == Status::Conflict
             && self.states_during(call).iter().any(|state| {
                 let base = self.folder.parent(call.attempt.run, &call.plan.file.name, state);
+                let is_lost = |attempt| self.folder.damage(attempt) == Damage::Description;
+                let is_hidden = |base: &Image| self.known_to_jobs.is_hidden(call, base, is_lost);
                 self.known_to_jobs.forbids(call, base.as_ref())
+                    || (error.message.contains("gone back")
+                        && base.as_deref().is_some_and(is_hidden))
             });
         if is_interrupted || follows || is_in_the_way || has_gone_back {
             Ok(())
