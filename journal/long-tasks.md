@@ -64,4 +64,7 @@ thread within 4 s. A link to a node that a task waits for anyway could be allowe
 
 ## What is left
 
+Of 48 seeds of `long-tasks`, one is still refused. There a window takes 25 to 35 s, an aggregator lives for 44 s, and nothing got done for 38 s. The gate's test lets such
+refusals pass, so only the script guards restarts in turn against them.
+
 Strands, flat saves and rebuilds begin again whole. If one always fails after the same bytes, and takes over 20 s to get there, its refusal takes over 60 s, as before.
