@@ -52,6 +52,14 @@ Sparing that node alone even costs up to 0.9 s, since with 25 servers nearly eve
 **Another: that an idle aggregator's work is free.** At first each began as soon as it was idle. In `uneven`, where all nodes end within a second, that made
 four of six transfers with a hung server 0.2 to 0.4 s longer, and sent up to 0.6% more. Hence the 2 s.
 
+## A hedge that began too soon
+
+On real machines, with 20 servers, the sooner hedge made one save far slower. One server was dead, and another's seal was late. The hedge began at 2.4 s for both,
+and the late one answered at 3.0 s. But a dead server is waited for as long as a hedge runs, so the answers never ended. Both shares, 22 GB, were written to the 18
+other servers, none of which was spare, in 51 s. That step had taken 8 s. We had seen the doubled work in the simulator, and had taken it for a matter of 2 s.
+
+Now a race begins anew once servers that have answered hold a quarter of what it rebuilds, and the new one may write to them. The table is from before that change.
+
 ## Other options
 
 | option | why not |
@@ -60,10 +68,10 @@ four of six transfers with a hung server 0.2 to 0.4 s longer, and sent up to 0.6
 | a second dispatch beside the first | It would not know which aggregators are idle, and its failures would count towards a refusal |
 | probe over links of the probes' own, so that no task avoids a server for a short stall | This was built first. It takes a descriptor for each server in rank 0, and an attempt probes over its usual links anyway whenever no task has ended for 2 s |
 | race more late servers than parity covers, from the ranks | Most of those are only the last of many, and each adds a whole share to the rebuild |
-| begin a race anew when one of two late servers answers | It would have saved about 2 s in the third case. But the race may be nearly over, and nothing says how near |
 
 ## What is left
 
 - **A stalled disk still adds 5 to 7 s with 25 servers**, against a target of 5. The race begins after 1.5 s, and the rebuild takes 3 to 4.5 s, in which the servers' links need about 2.5.
 - A server that comes back empty, or has lost its last writes with its power, answers the probes. Its parts are rebuilt only after the seal.
+- Servers that were dead before the save count as lost, unless they are retired. With more than parity covers, nothing is rebuilt early.
 - In an exchange no cell is one node's, so no node counts as slow, and nothing is rebuilt early.

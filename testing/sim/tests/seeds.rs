@@ -130,7 +130,7 @@ fn a_lost_or_crawling_server_adds_little_to_a_save_whose_disks_have_long_queues(
 
 #[test]
 fn a_lost_server_or_a_stalled_disk_adds_little_to_a_save_that_waits_for_a_slow_node() {
-    holds(Scenario::Tail, 18, "timed Loss, timed Absence, timed Return, timed TwoStalls, rebuilt");
+    holds(Scenario::Tail, 21, "timed Loss, timed Absence, timed Return, timed TwoStalls, rebuilt");
 }
 
 #[test]

@@ -24,6 +24,8 @@ use crate::context::Context;
 const READS_IN_A_ROLL: usize = 32;
 /// A server that comes back so often without answering anything may be crashing on the question.
 const MOST_FRUITLESS_RETURNS: u32 = 4;
+/// A rebuild begins anew once one in so many of its parts are found to need none.
+const SPARED_SHARE: usize = 4;
 
 /// What the servers are asked.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -162,10 +164,28 @@ impl<'a> Inquiry<'a> {
         false
     }
 
-    /// All that the servers lack, once each has answered or been given up.
-    pub async fn finish(mut self) -> UnconfirmedParts {
-        while self.advance().await {}
-        self.answers.unconfirmed()
+    /// All that the servers lack, once each has answered or been given up. Gives `None` sooner, once some
+    /// turn out to have all their parts, and those are many of the ones `to_rebuild`. The rest may never answer.
+    pub async fn finish_unless_spared(
+        &mut self,
+        to_rebuild: &LostParts,
+    ) -> Option<UnconfirmedParts> {
+        let holders = BTreeSet::from_iter(to_rebuild.iter().map(|(server, _)| *server));
+        let mut late = &holders & &self.answers.late();
+        while self.advance().await {
+            let still_late = &holders & &self.answers.late();
+            let has_one_answered = still_late.len() < late.len();
+            late = still_late;
+            if has_one_answered && !late.is_empty() {
+                let unconfirmed = self.answers.unconfirmed().into_keys();
+                let lacking = BTreeSet::from_iter(unconfirmed.map(|(server, _)| server));
+                let spared = to_rebuild.iter().filter(|(server, _)| !lacking.contains(server));
+                if spared.count() * SPARED_SHARE >= to_rebuild.len() {
+                    return None;
+                }
+            }
+        }
+        Some(self.answers.unconfirmed())
     }
 
     /// Says whether the `news` changes who is late, or why.

@@ -1,7 +1,8 @@
 //! Asking the servers about their parts, without waiting long for one that is late or restarting.
 //!
 //! [`Answers`] decides when the parts of such a server are rebuilt instead. That races the server's own
-//! answer. A rebuild that fails is forgotten, and the answer is then waited for as usual.
+//! answer. A rebuild that fails is forgotten, and the answer is then waited for as usual. If one of several late
+//! servers answers, the rebuild begins anew without its parts.
 
 mod cuts;
 mod inquiry;
@@ -107,72 +108,83 @@ impl Attempt<'_> {
         let mut inquiry = Inquiry::begin(asking, parts, round.findings);
         let mut last_late = LastLate::default();
         let mut late_since = LateSince::default();
-        let without = loop {
-            let Inquiry { answers, findings, .. } = &inquiry;
-            last_late.note(answers, self.policy.parity, context.host.now());
-            let can_hedge = round.machine.may_hedge()
-                && answers.can_do_without_late(|| self.servers_to_avoid());
-            // While others are waited for anyway, a server that is away has time to come back.
-            holds_on.store(can_hedge || !answers.awaited().is_empty(), Relaxed);
-            let usual = began..late_since.update(answers, context.host.now());
-            let is_time = can_hedge.then(|| until_hedge(context, answers, findings, usual, cost));
-            let narrow_after = (round.machine.may_hedge() && !can_hedge).then(|| {
-                answers.narrowing_hedge_after(context.host.now().saturating_sub(began), || {
-                    self.servers_to_avoid()
-                })
-            });
-            let is_time_to_narrow = narrow_after.flatten().map(|time| context.host.sleep(time));
-            let is_time = is_time.map(Either::Left).or(is_time_to_narrow.map(Either::Right));
-            let may_begin = is_time.map(|is_time| {
-                let has_room = self.until_room(answers, parts);
-                async move {
-                    is_time.await;
-                    has_room.await
-                }
-            });
-            let may_begin_early =
-                self.far_behind(round.machine, answers, findings, cost).map(|few| async move {
-                    let due = began + few.hedge_of_known_after(cost);
-                    context.host.sleep(due.saturating_sub(context.host.now())).await;
-                    few
+        loop {
+            let without = loop {
+                let Inquiry { answers, findings, .. } = &inquiry;
+                last_late.note(answers, self.policy.parity, context.host.now());
+                let can_hedge = round.machine.may_hedge()
+                    && answers.can_do_without_late(|| self.servers_to_avoid());
+                // While others are waited for anyway, a server that is away has time to come back.
+                holds_on.store(can_hedge || !answers.awaited().is_empty(), Relaxed);
+                let usual = began..late_since.update(answers, context.host.now());
+                let is_time =
+                    can_hedge.then(|| until_hedge(context, answers, findings, usual, cost));
+                let narrow_after = (round.machine.may_hedge() && !can_hedge).then(|| {
+                    answers.narrowing_hedge_after(context.host.now().saturating_sub(began), || {
+                        self.servers_to_avoid()
+                    })
                 });
-            tokio::select! {
-                biased;
-                goes_on = inquiry.advance() => if !goes_on {
-                    last_late.report(self);
-                    return Ok(inquiry.answers.unconfirmed());
-                },
-                Some(()) = OptionFuture::from(may_begin) => break inquiry.answers.clone(),
-                Some(few) = OptionFuture::from(may_begin_early) => break few,
+                let is_time_to_narrow = narrow_after.flatten().map(|time| context.host.sleep(time));
+                let is_time = is_time.map(Either::Left).or(is_time_to_narrow.map(Either::Right));
+                let may_begin = is_time.map(|is_time| {
+                    let has_room = self.until_room(answers, parts);
+                    async move {
+                        is_time.await;
+                        has_room.await
+                    }
+                });
+                let may_begin_early =
+                    self.far_behind(round.machine, answers, findings, cost).map(|few| async move {
+                        let due = began + few.hedge_of_known_after(cost);
+                        context.host.sleep(due.saturating_sub(context.host.now())).await;
+                        few
+                    });
+                tokio::select! {
+                    biased;
+                    goes_on = inquiry.advance() => if !goes_on {
+                        last_late.report(self);
+                        return Ok(inquiry.answers.unconfirmed());
+                    },
+                    Some(()) = OptionFuture::from(may_begin) => break inquiry.answers.clone(),
+                    Some(few) = OptionFuture::from(may_begin_early) => break few,
+                }
+            };
+            let lacking = without.unconfirmed();
+            if inquiry.findings.has_failed || without.is_much_lacking() {
+                // There is a rebuild to come anyway, and the next round would wait for these again.
+                inquiry.findings.passed_over.extend(without.awaited());
+                last_late.report(self);
+                return Ok(lacking);
             }
-        };
-        let lacking = without.unconfirmed();
-        if inquiry.findings.has_failed || without.is_much_lacking() {
-            // There is a rebuild to come anyway, and the next round would wait for these again.
-            inquiry.findings.passed_over.extend(without.awaited());
-            last_late.report(self);
-            return Ok(lacking);
-        }
 
-        let late = LostParts::from_iter(lacking.into_keys());
-        match without.away().first().filter(|_| question == Question::Seal) {
-            Some(server) => events::rebuilding(self.id, late.len(), &not_confirmed(*server, None)),
-            None => events::late_seal(self.id, late.len(), &without.late()),
+            let late = LostParts::from_iter(lacking.into_keys());
+            match without.away().first().filter(|_| question == Question::Seal) {
+                Some(server) => {
+                    events::rebuilding(self.id, late.len(), &not_confirmed(*server, None))
+                }
+                None => events::late_seal(self.id, late.len(), &without.late()),
+            }
+            let avoided_before = (self.avoided.clone(), self.once_late.clone());
+            self.avoided.extend(without.late());
+            self.once_late = &self.once_late - &without.late();
+            let (retry, before) = (self.retry.clone(), self.last_epoch);
+            let rebuild = async {
+                let results = self.rebuild(round.machine, &late, round.saves).await;
+                holds_on.store(false, Relaxed);
+                results.ok()?.into_iter().collect::<Result<_, _>>().ok()
+            };
+            let answers = inquiry.finish_unless_spared(&late);
+            let result = race(answers, late.len(), rebuild, retry.until_a_task_fails()).await;
+            if !matches!(result, Some(Err(_))) {
+                self.abandon_since(before);
+            }
+            if let Some(result) = result {
+                last_late.report(self);
+                return result.map_err(|rebuilt| Overtaken { late, rebuilt });
+            }
+            // The next rebuild is for the rest alone, and may write to the servers that have answered.
+            (self.avoided, self.once_late) = avoided_before;
         }
-        self.avoided.extend(without.late());
-        self.once_late = &self.once_late - &without.late();
-        let (retry, before) = (self.retry.clone(), self.last_epoch);
-        let rebuild = async {
-            let results = self.rebuild(round.machine, &late, round.saves).await;
-            holds_on.store(false, Relaxed);
-            results.ok()?.into_iter().collect::<Result<_, _>>().ok()
-        };
-        let result = race(inquiry.finish(), late.len(), rebuild, retry.until_a_task_fails()).await;
-        last_late.report(self);
-        if result.is_ok() {
-            self.abandon_since(before);
-        }
-        result.map_err(|rebuilt| Overtaken { late, rebuilt })
     }
 
     /// The servers whose few parts are rebuilt without waiting for the others to answer. Behind long queues
@@ -233,27 +245,29 @@ impl Attempt<'_> {
 
 /// Gives the `answers`, unless a `rebuild` of so many `parts` succeeds before them, or they find much of that lacking.
 /// Even then a rebuild is given up once it `falters`, since it may need the late servers, which have now answered.
+/// Gives `None` if the answers do: see [`Inquiry::finish_unless_spared`].
 async fn race(
-    answers: impl Future<Output = UnconfirmedParts>,
+    answers: impl Future<Output = Option<UnconfirmedParts>>,
     parts: usize,
     rebuild: impl Future<Output = Option<Vec<Done>>>,
     falters: impl Future<Output = ()>,
-) -> Result<UnconfirmedParts, Vec<Done>> {
+) -> Option<Result<UnconfirmedParts, Vec<Done>>> {
     let (mut answers, mut rebuild) = (pin!(answers), pin!(rebuild));
+    let lacking = tokio::select! {
+        biased;
+        lacking = &mut answers => lacking?,
+        rebuilt = &mut rebuild => return match rebuilt {
+            Some(rebuilt) => Some(Err(rebuilt)),
+            None => answers.await.map(Ok),
+        },
+    };
+    if lacking.is_empty() || 2 * lacking.len() < parts {
+        return Some(Ok(lacking));
+    }
     tokio::select! {
         biased;
-        lacking = &mut answers => match lacking.is_empty() || 2 * lacking.len() < parts {
-            true => Ok(lacking),
-            false => tokio::select! {
-                biased;
-                rebuilt = rebuild => rebuilt.map_or(Ok(lacking), Err),
-                () = falters => Ok(lacking),
-            },
-        },
-        rebuilt = &mut rebuild => match rebuilt {
-            Some(rebuilt) => Err(rebuilt),
-            None => Ok(answers.await),
-        },
+        rebuilt = rebuild => Some(rebuilt.map_or(Ok(lacking), Err)),
+        () = falters => Some(Ok(lacking)),
     }
 }
 

@@ -17,7 +17,7 @@ use super::uneven::interleaved;
 use crate::fault_log::Effect;
 use crate::pattern::File;
 use crate::times::{FOR_EVER, SECOND};
-use crate::world::{Condition, Site, Trigger, World, plain_cluster};
+use crate::world::{Condition, Death, Site, Trigger, World, plain_cluster};
 use crate::{Promise, Scenario};
 
 const STRIPE: u64 = 2048;
@@ -44,6 +44,8 @@ enum Fault {
     /// So do two, and one of those is soon back.
     TwoStalls,
     LossAndStall,
+    /// A server is killed as the transfer ends, and another's disk stalls for a few seconds at the seal.
+    LateLoss,
 }
 
 /// How many times 25 servers, 16 nodes and 8 aggregators there are.
@@ -57,11 +59,11 @@ pub fn cluster(scenario: Scenario) -> Cluster {
     cluster
 }
 
-/// Seeds that differ by 18 have the same kind of fault, and the same kind of aggregators.
+/// Seeds that differ by 21 have the same kind of fault, and the same kind of aggregators.
 pub async fn play(world: &Arc<World>, scenario: Scenario) {
-    use Fault::{Absence, Loss, LossAndStall, Return, Stall, TwoStalls};
-    let faults = [Loss, Absence, Stall, TwoStalls, LossAndStall, Return];
-    let fault = faults[(world.rng.seed / 3 % 6) as usize];
+    use Fault::{Absence, LateLoss, Loss, LossAndStall, Return, Stall, TwoStalls};
+    let faults = [Loss, Absence, Stall, TwoStalls, LossAndStall, Return, LateLoss];
+    let fault = faults[(world.rng.seed / 3 % 7) as usize];
     world.set_latency(Duration::from_micros(300));
     // Promise 7 does not say how soon such a call succeeds.
     world.fault_log.add_queue(FOR_EVER);
@@ -84,7 +86,7 @@ pub async fn play(world: &Arc<World>, scenario: Scenario) {
     let allowed = match fault {
         Loss | Absence | Return => 3 * SECOND / 2,
         Stall | LossAndStall => 10 * SECOND,
-        TwoStalls => 14 * SECOND,
+        TwoStalls | LateLoss => 14 * SECOND,
     };
     let is_needless = fault == Absence && world.has_counted("rebuilt");
     if times.rest > allowed || times.transfer > 3 * TRANSFER / 2 || is_needless {
@@ -134,16 +136,25 @@ async fn inject(world: &World, fault: Fault) -> Infallible {
             world.fault_log.add(servers[0], Effect::Impaired, world.now(), length);
             world.sleep(length).await;
         }
-        Fault::Stall | Fault::TwoStalls => {}
+        Fault::Stall | Fault::TwoStalls | Fault::LateLoss => {}
     }
     let stalls = match fault {
         Fault::Loss | Fault::Absence | Fault::Return => &[][..],
         Fault::Stall | Fault::LossAndStall => &[LONG_STALL],
+        Fault::LateLoss => &[SHORT_STALL],
         Fault::TwoStalls => &[LONG_STALL, SHORT_STALL],
     };
-    for step in [Step::Written, Step::ServerSealing] {
-        world.triggers.wait_for(Trigger::Step(step), 0).await;
+    world.triggers.wait_for(Trigger::Step(Step::Written), 0).await;
+    if fault == Fault::LateLoss {
+        _loss = Some(world.impose(&[Condition::Down(servers[0])]));
+        world
+            .executor
+            .living(|site| site == servers[0])
+            .iter()
+            .for_each(|it| it.kill(Death::Killed));
+        world.fault_log.add(servers[0], Effect::Impaired, world.now(), FOR_EVER);
     }
+    world.triggers.wait_for(Trigger::Step(Step::ServerSealing), 0).await;
     let stall = async |(site, length): (&Site, &Duration)| {
         let _hung = world.conditions.impose(Condition::Hung(*site, None));
         world.fault_log.add(*site, Effect::Impaired, world.now(), *length);
