@@ -58,7 +58,8 @@ On real machines, with 20 servers, the sooner hedge made one save far slower. On
 and the late one answered at 3.0 s. But a dead server is waited for as long as a hedge runs, so the answers never ended. Both shares, 22 GB, were written to the 18
 other servers, none of which was spare, in 51 s. That step had taken 8 s. We had seen the doubled work in the simulator, and had taken it for a matter of 2 s.
 
-Now a race begins anew once servers that have answered hold a quarter of what it rebuilds, and the new one may write to them. The table is from before that change.
+Now a race begins anew once servers that have answered hold a quarter of what it rebuilds, and the new one may write to them. The table is from before that change. With it, its third case takes 9.1 and 7.3 s.
+A server that is killed as the transfer ends, beside a stall of 3 s, takes 7.5 to 9.6 s. No real run has shown the gain yet.
 
 ## Other options
 
