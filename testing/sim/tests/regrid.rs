@@ -12,10 +12,15 @@ const SEEDS: u64 = 1000;
 fn every_promise_holds_when_separate_aggregators_scatter() {
     let listed = "\
         surveyed, scattered, updates scattered, cleared before scattering, letters relayed, revoked, \
-        cleared with fills, read by both routes, \
+        cleared with fills, read by both routes, many rounds, \
         fault Cut, fault Kill, fault Pause, status Ok, status PeerLost, \
         injected at Step(RankCopying), injected at Step(WindowFilled)";
     common::holds(Scenario::SeparateRegrid, SEEDS, listed);
+}
+
+#[test]
+fn the_servers_have_work_throughout_a_restart_of_many_rounds() {
+    common::holds(Scenario::Waves, 6, "timed");
 }
 
 #[test]

@@ -102,7 +102,7 @@ fn a_save_that_has_lost_to_a_rival_does_not_wait_for_a_dead_jobs_room() {
 fn every_promise_holds_in_restarts_on_other_grids() {
     let listed = "\
         surveyed, scattered, updates scattered, cleared before scattering, letters relayed, revoked, \
-        cleared with fills, read by both routes, \
+        cleared with fills, read by both routes, many rounds, updates in many rounds, \
         granted through deputies, fault Kill, fault Pause, status Ok, status PeerLost, \
         injected at Step(RankCopying), injected at Step(WindowFilled)";
     holds(Scenario::Regrid, SEEDS / 24, &format!("{listed}, fault Cut"));

@@ -26,9 +26,9 @@ const NODE_STRIPE: Duration = Duration::from_micros(10_500);
 const SLOW_NODE_STRIPE: Duration = Duration::from_millis(42);
 const SLOW_NODES: usize = 2;
 const SLOW_SPELL: Duration = Duration::from_secs(20);
-/// The servers are nearly still while under one in so many is busy.
+/// The servers are nearly still in a second in which under one in so many is busy on average.
 const STILL_SERVERS: usize = 4;
-const MOST_STILL: f64 = 0.2;
+const MOST_STILL: f64 = 0.15;
 
 pub fn cluster() -> Cluster {
     let mut cluster = plain_cluster(25, NODES as u16 / 2, 2, STRIPE);
@@ -56,10 +56,10 @@ pub async fn play(world: &Arc<World>) {
         never = count_busy_servers(world, &mut busy) => match never {},
         () = run(world, restart) => {}
     }
-    let is_still = |count: &&usize| **count * STILL_SERVERS < world.servers().len();
-    let still = busy.iter().filter(is_still).count() as f64 / busy.len() as f64;
     let took = SECOND / 10 * busy.len() as u32;
     let by_second = Vec::from_iter(busy.chunks(10).map(|it| it.iter().sum::<usize>() / it.len()));
+    let is_still = |count: &&usize| **count * STILL_SERVERS < world.servers().len();
+    let still = by_second.iter().filter(is_still).count() as f64 / by_second.len() as f64;
     let description = format!(
         "pieces of {piece}, {} separate aggregators: {took:.1?}, and the servers were nearly still for \
          {still:.3} of that; busy: {by_second:?}",

@@ -63,6 +63,8 @@ struct AggregatorState {
     running: usize,
     /// How many of those are errands.
     errands: usize,
+    /// The seconds that its last finished task took for a unit of cost.
+    last_pace: f64,
     /// Errors and lost races since its last success. It is *trusted* while there are none.
     recent_failures: u32,
     rests_until: Duration,
@@ -296,7 +298,11 @@ impl Schedule {
         own: Option<usize>,
         now: Duration,
     ) -> Option<(usize, usize)> {
-        self.task_left_behind(taker, own, now).or_else(|| self.task_to_help_with(taker, own, now))
+        let help = || {
+            self.task_to_help_with(taker, own, now)
+                .filter(|it| self.is_worth_moving(*it, taker, own))
+        };
+        self.task_left_behind(taker, own, now).or_else(help)
     }
 
     fn next_own_task(&self, aggregator: usize, now: Duration) -> Option<usize> {
@@ -316,8 +322,10 @@ impl Schedule {
         takers.iter().find_map(|&Taker { aggregator: taker, .. }| {
             let tail = |&Giver { aggregator: giver, .. }: &Giver| {
                 let tail = *self.aggregators[giver].queue.back()?;
-                (!self.sources.is_crowded(tail) && self.may_take(taker, tail, now))
-                    .then_some((tail, giver))
+                (!self.sources.is_crowded(tail)
+                    && self.is_worth_moving((tail, giver), taker, None)
+                    && self.may_take(taker, tail, now))
+                .then_some((tail, giver))
             };
             let any_tail = || givers.iter().rev().take(LOOKAHEAD).find_map(tail);
             Some((taker, self.more_urgent(taker, None, now).or_else(any_tail)?))
@@ -429,6 +437,7 @@ impl Schedule {
     fn note_pace(&mut self, grant: Grant, took: Duration) {
         let cost = self.tasks[grant.task].cost;
         let pace = took.as_secs_f64() / cost as f64;
+        self.aggregators[grant.aggregator].last_pace = pace;
         self.sources.finished(grant, pace).iter().for_each(|other| self.set_deadline(other.epoch));
         let is_much_larger = cost / 2 > self.largest_done.0;
         if cost > self.largest_done.0 {

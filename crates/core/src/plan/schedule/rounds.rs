@@ -9,7 +9,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::{LOOKAHEAD, Schedule, TaskState, cost_of, room_for};
+use super::{LOOKAHEAD, OVERDUE, Schedule, TaskState, cost_of, room_for};
 use crate::Cluster;
 use crate::plan::CellStats;
 
@@ -85,7 +85,34 @@ impl Schedule {
         };
         let old = self.rounds.queued.iter().take_while(|(round, ..)| *round <= latest);
         let mut old = old.take(LOOKAHEAD).map(|&(_, task, giver)| (task, giver));
-        old.find(|(task, _)| !self.sources.is_busy(*task) && self.may_take(taker, *task, now))
+        old.find(|&(task, giver)| {
+            !self.sources.is_busy(task)
+                && self.is_worth_moving((task, giver), taker, own)
+                && self.may_take(taker, task, now)
+        })
+    }
+
+    /// Whether `taker` may take an added `task` from `giver`, in place of its `own` next one if it has any.
+    pub(super) fn is_worth_moving(
+        &self,
+        (task, giver): (usize, usize),
+        taker: usize,
+        own: Option<usize>,
+    ) -> bool {
+        let state = &self.aggregators[giver];
+        if self.tasks[task].round.is_none()
+            || giver == taker
+            || state.recent_failures > 0
+            || state.is_quiet
+        {
+            return true;
+        }
+        // All would wait for the task, which its own aggregator would have done sooner.
+        let last_pace = self.aggregators[taker].last_pace;
+        let is_slow = self.usual_pace.is_some_and(|usual| last_pace > usual * OVERDUE);
+        // The bytes would cross the network again, and the taker's node would need help in its turn.
+        let is_detour = own.is_some() && self.sources.is_at_home(task, giver);
+        !is_slow && !is_detour
     }
 
     /// Takes note that `task` has left the queue of `giver`.
