@@ -38,6 +38,7 @@ Older entries use words that the code has since dropped:
 | [compression](compression.md) | A window is encoded in place, while storage is the limit and cores are idle |
 | [many-small-variables](many-small-variables.md) | Short strands, digests of lists and cheaper expiry make a small save four times as fast |
 | [scattering](scattering.md) | A restart on another grid reads each segment once, and scatters it |
+| [restart-rounds](restart-rounds.md) | The rounds of a scattered restart overlap, and separate aggregators serve all nodes throughout |
 | [one-restart](one-restart.md) | A restart reads each byte on the node that wants most of it, in tasks that get smaller |
 | [sheets](sheets.md) | A node that wants nearly all of a range reads it as it lies, and merges no lists |
 | [deputies](deputies.md) | The root gives its tasks through a deputy for each group of nodes |

@@ -1029,3 +1029,4 @@ After that reading, more changed, and have had no second reader.
 ## Beside the work on speed
 
 - `servers/damaged_copy_passes_for_a_torn_one` and `servers/recovery_takes_a_damaged_copy_for_the_newest` give `sheaf recover` the `--without` that it now names. They ask for the same outcome.
+- Two unit tests of `core/scatter` expect [smaller rounds](restart-rounds.md). A million pieces a node must fit in the rounds that are live together, where they had to fit in one. The test of the layers' order has eight rounds in place of two.
