@@ -16,7 +16,7 @@ use sheaf_core::band::Band;
 use sheaf_core::image::{Entry, Segment};
 use sheaf_core::message::aggregator::{AggregatorError, Cell, Done};
 use sheaf_core::message::post::{Clearing, Content, Letter, Offer, Pass, Reply, Wanted};
-use sheaf_core::scatter::{Dab, Groups, KEEPERS, Offered, Offers, Pages, Survey};
+use sheaf_core::scatter::{Dab, Groups, KEEPERS, Offered, Offers, Pages, Survey, joined};
 use sheaf_core::{AttemptId, NodeId, Status};
 use sheaf_net::{Budget, JoinHandle, Permit, Step};
 use sheaf_store::{Excerpt, SegmentReader, StoredWindow};
@@ -106,7 +106,7 @@ impl Scattering {
         let windows = self.resources.memory.windows.total();
         let share = Budget::new(windows - windows / WINDOWS_LEFT);
         for (band, segment) in segments_of(cell) {
-            let mut entries = self.entries(band, segment).await?;
+            let mut entries = joined(&self.resources.cluster, self.entries(band, segment).await?);
             // Otherwise all nodes would ask the same keeper at the same time.
             let first = host.random() as usize % entries.len().max(1);
             entries.rotate_left(first);

@@ -14,6 +14,7 @@
 //!   bytes of that one, which is why ranks refuse them ([`TakenPasses`]).
 
 mod groups;
+mod joining;
 mod letters;
 mod marks;
 mod offers;
@@ -27,6 +28,7 @@ mod tests;
 mod wants;
 
 pub use groups::{Groups, straight_peers};
+pub use joining::joined;
 pub use letters::{Batch, Batches};
 pub use marks::Marks;
 pub use offers::{Dab, Offered, Offers};
