@@ -248,6 +248,7 @@ impl Schedule {
         self.aggregators[aggregator].errands += usize::from(self.tasks[task].is_errand);
         self.tasks[task].running += 1;
         self.running.insert(grant.epoch, grant);
+        self.note_lag(task);
         self.sources.granted(grant, self.tasks[task].cost);
         self.relist(aggregator);
         self.set_deadline(grant.epoch);
@@ -308,11 +309,14 @@ impl Schedule {
     fn next_own_task(&self, aggregator: usize, now: Duration) -> Option<usize> {
         let queued = self.aggregators[aggregator].queue.iter().take(LOOKAHEAD).copied();
         let mut allowed = queued.filter(|task| self.may_take(aggregator, *task, now));
-        match self.sources.is_empty() {
-            true => allowed.next(),
-            false => allowed
-                .min_by_key(|task| self.sources.rank(*task, self.tasks[*task].round, aggregator)),
+        if self.sources.is_empty() {
+            return allowed.next();
         }
+        let lags = self.lags_at_home(aggregator);
+        allowed.min_by_key(|task| {
+            let is_put_off = lags && !self.sources.is_at_home(*task, aggregator);
+            (is_put_off, self.sources.rank(*task, self.tasks[*task].round, aggregator))
+        })
     }
 
     /// An aggregator with room, a task that it can take, and the aggregator in whose queue that is.
@@ -404,7 +408,12 @@ impl Schedule {
         // A rival is of as little use to a node that reads for itself as to one that saves its own bytes.
         let is_own =
             is_pinned || round.is_some() && self.sources.is_at_home(grant.task, grant.aggregator);
-        let wait = if is_own { wait * PINNED_OVERDUE } else { wait };
+        // A node that lags is likely to be what is slow, and would get the rival's bytes too.
+        let wait = if is_own || self.sources.has_lagged(grant.task) {
+            wait * PINNED_OVERDUE
+        } else {
+            wait
+        };
         // An errand that is late waits for a page or a first link, as its rival would.
         let wait = if is_errand { wait + timeouts::FIRST_TASK_OVERDUE } else { wait };
         let progress =

@@ -24,6 +24,13 @@ pub(super) struct Rounds {
     errands: VecDeque<usize>,
     /// The cost of the largest task that has been added.
     largest: u64,
+    are_aggregators_in_job: bool,
+}
+
+impl Rounds {
+    pub fn have_begun(&self) -> bool {
+        self.largest > 0
+    }
 }
 
 impl Schedule {
@@ -48,6 +55,7 @@ impl Schedule {
         self.rounds.queued.insert((round, task, aggregator));
         self.rounds.newest = self.rounds.newest.max(round);
         self.rounds.largest = self.rounds.largest.max(cost);
+        self.rounds.are_aggregators_in_job = cluster.aggregators_in_job;
         let room = room_for(cluster, self.rounds.largest);
         if std::mem::replace(&mut self.max_running, room) != room {
             (0..self.aggregators.len()).for_each(|aggregator| self.relist(aggregator));
@@ -100,19 +108,18 @@ impl Schedule {
         own: Option<usize>,
     ) -> bool {
         let state = &self.aggregators[giver];
-        if self.tasks[task].round.is_none()
-            || giver == taker
-            || state.recent_failures > 0
-            || state.is_quiet
-        {
+        let is_in_trouble =
+            state.recent_failures > 0 || state.is_quiet || !state.unreachable.is_empty();
+        if self.tasks[task].round.is_none() || giver == taker || is_in_trouble {
             return true;
         }
         // All would wait for the task, which its own aggregator would have done sooner.
         let last_pace = self.aggregators[taker].last_pace;
         let is_slow = self.usual_pace.is_some_and(|usual| last_pace > usual * OVERDUE);
-        // The bytes would cross the network again, and the taker's node would need help in its turn.
-        let is_detour = own.is_some() && self.sources.is_at_home(task, giver);
-        !is_slow && !is_detour
+        // The bytes would cross the network again. A node of the job takes them no faster from another.
+        let stays = own.is_some() || self.rounds.are_aggregators_in_job;
+        let is_detour = stays && self.sources.is_at_home(task, giver);
+        !is_slow && !is_detour && !self.lags_at_home(taker)
     }
 
     /// Takes note that `task` has left the queue of `giver`.

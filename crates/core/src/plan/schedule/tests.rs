@@ -303,3 +303,19 @@ fn a_slow_aggregator_takes_no_task_of_a_round_from_one_that_works() {
     schedule.failed(Epoch(5), at(300));
     assert_eq!(grants(&mut schedule, at(300)), [(1, 6, 7)]);
 }
+
+#[test]
+fn an_aggregator_whose_node_lags_in_a_restart_reads_for_that_node_first() {
+    let first_grants = |own_tasks: usize| {
+        let (cluster, schedule, stats) = for_rounds();
+        let mut schedule = schedule.with_sources(|_| None, vec![Some(NodeId(0)), None]);
+        let for_node = |node| CellStats { top: vec![(NodeId(node), stats.bytes)], ..stats.clone() };
+        schedule.add(&cluster, 0, 0, &for_node(1));
+        (2..6).for_each(|node| schedule.add(&cluster, 0, 1, &for_node(node)));
+        (0..own_tasks).for_each(|_| schedule.add(&cluster, 1, 0, &for_node(0)));
+        let granted = grants(&mut schedule, at(0)).into_iter().filter(|(it, ..)| *it == 0);
+        Vec::from_iter(granted.map(|(_, task, _)| task))
+    };
+    assert_eq!(first_grants(2), [0, 5]);
+    assert_eq!(first_grants(5), [5, 6]);
+}
