@@ -27,7 +27,6 @@ Only the last was built. The others were set aside on arithmetic.
 - **A keeper drops the page that is farthest in the file.** The one that was asked about longest ago is often a live one, which was surveyed ahead.
 - **A task has one taker**, the node that wants three quarters of it or more. The schedule treats that as it does a save's source, so a separate aggregator serves its own node and another at once.
 - **Locality is weighed over the whole restart.** A node may read more than its share of one round, since blocks of a variable do not end where rounds do.
-- **A task holds at most two thirds of the windows.** They are given in turn, so a task for a slow node came to hold them all.
 
 ## Measured
 
@@ -39,10 +38,11 @@ Times are virtual seconds from the end of the first task, with the part of them 
 | before | 112; 19% | 135; 29% | 77; 12% | 106; 23% |
 | rounds that overlap, surveyed one after another, and takers | 87; 7% | 104; 11% | 78; 6% | 98; 12% |
 | all live rounds are surveyed at once, and only the first is probed | 87; 7% | 94; 5% | 75; 5% | 90; 11% |
-| the limit on windows, and no help from slow aggregators | 85; 7% | 90; 6% | 78; 9% | 92; 14% |
-LAST_LINE
+| not kept: a task has at most two thirds of the windows, and slow aggregators give no help | 85; 7% | 90; 6% | 78; 9% | 92; 14% |
+| not kept: an aggregator whose node lags reads for no other, such a node is raced later, and a node of the job gets no help | 86; 7% | 89; 6% | 76; 7% | 89; 11% |
 
 The servers need about 68 s. Separate aggregators are held by their own machines, each of which carries three nodes' worth of bytes. On three more seeds the fourth line took them from 94, 94 and 99 s to 88, 92 and 90.
+The fifth line also has later changes to hedging and to lost tasks, with which the third took 91, 96, 77 and 99 s. On one more seed it was slower, at 95 s against 90. Neither of the last two lines has run on real machines.
 
 With real processes on one machine, 15 restarts of 900 MB in four layers with holes, and with 1.6 or 2.3 million pieces a node, got every byte right. Servers and aggregators were killed or paused in 13 of them, or nodes and ranks were paused or cut off.
 The simulator's regrid scenarios now draw restarts of many rounds, with updates and all their faults.
@@ -55,4 +55,6 @@ The simulator's regrid scenarios now draw restarts of many rounds, with updates 
 ## What is left
 
 A survey on a slow node can take as long as one of its tasks, and its round waits for that. The last seconds belong to a node that has been slow, and only a larger share of the servers early on would shorten them.
+On virtual machines, a sixteenth through separate aggregators ran steadily from 5 s, and was 95% done at 100 s. But it took 149 s, where the run before the change took 137, since one machine lost 63% of its time to the host.
+A quarter of that machine's link was wasted: its aggregator read 2.9 GB for other nodes while its own was far behind, and nine of its node's tasks were raced while they moved. The table's last line is aimed at both.
 The protocol has changed, since a pass has a range. A segment that spans several rounds has its index read in each.

@@ -28,7 +28,9 @@ const SLOW_NODES: usize = 2;
 const SLOW_SPELL: Duration = Duration::from_secs(20);
 /// The servers are nearly still in a second in which under one in so many is busy on average.
 const STILL_SERVERS: usize = 4;
-const MOST_STILL: f64 = 0.15;
+const MOST_STILL: f64 = 0.05;
+/// The tail has this part of the servers' work.
+const TAIL: usize = 20;
 
 pub fn cluster() -> Cluster {
     let mut cluster = plain_cluster(25, NODES as u16 / 2, 2, STRIPE);
@@ -58,19 +60,31 @@ pub async fn play(world: &Arc<World>) {
     }
     let took = SECOND / 10 * busy.len() as u32;
     let by_second = Vec::from_iter(busy.chunks(10).map(|it| it.iter().sum::<usize>() / it.len()));
-    let is_still = |count: &&usize| **count * STILL_SERVERS < world.servers().len();
-    let still = by_second.iter().filter(is_still).count() as f64 / by_second.len() as f64;
+    let still = still_part(&by_second, world.servers().len());
+    let still_before_tail = still_part(before_tail(&by_second), world.servers().len());
     let description = format!(
         "pieces of {piece}, {} separate aggregators: {took:.1?}, and the servers were nearly still for \
-         {still:.3} of that; busy: {by_second:?}",
+         {still:.3} of that, and {still_before_tail:.3} before the tail; busy: {by_second:?}",
         world.aggregators().len(),
     );
     tracing::warn!("TIMED: {description}");
     world.count("timed");
-    // Most of what is left is the tail of a node that has been slow.
-    if still > MOST_STILL {
+    // The tail depends on which nodes happen to be slow last.
+    if still_before_tail > MOST_STILL {
         world.violate(Promise::Progress, description);
     }
+}
+
+/// In what part of some seconds the `servers` were nearly still, given how many were `busy` in each.
+fn still_part(busy: &[usize], servers: usize) -> f64 {
+    let still = busy.iter().filter(|count| **count * STILL_SERVERS < servers);
+    still.count() as f64 / busy.len() as f64
+}
+
+fn before_tail(busy: &[usize]) -> &[usize] {
+    let tail = busy.iter().sum::<usize>() / TAIL;
+    let is_before = |second: &usize| busy[*second..].iter().sum::<usize>() > tail;
+    &busy[..(0..busy.len()).filter(is_before).count()]
 }
 
 /// A call in which pieces of `length` bytes are dealt to the ranks in turn, from `shift` on and round the end.
