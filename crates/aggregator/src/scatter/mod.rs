@@ -31,9 +31,6 @@ use crate::resources::Resources;
 
 /// How many entries of a task are offered before they have memory.
 const ENTRIES_AHEAD: usize = 2;
-/// A task leaves this part of the windows to others. Windows are given in turn, so one that waits for a slow
-/// node would otherwise come to hold them all, and its aggregator's other nodes would be served as slowly.
-const WINDOWS_LEFT: usize = 3;
 /// About how many times its encoding an index takes in memory.
 const INDEX_EXPANSION: usize = 3;
 /// The place of an entry in its task has the number of its segment above so many bits, and its own in them.
@@ -108,8 +105,6 @@ impl Scattering {
         let host = &self.resources.host;
         let mut pipeline = Pipeline::new(host, Overlap::BY_BUDGET);
         let mut ahead = VecDeque::new();
-        let windows = self.resources.memory.windows.total();
-        let share = Budget::new(windows - windows / WINDOWS_LEFT);
         let mut allowance = Allowance::of(self.instalment);
         let segments = (0u64..).zip(segments_of(cell));
         for (number, (band, segment)) in segments.skip((self.instalment.from >> ENTRY_BITS) as _) {
@@ -128,12 +123,12 @@ impl Scattering {
                     ahead.push_back(host.task(self.clone().route(entry, offers)));
                 }
                 if ahead.len() > ENTRIES_AHEAD {
-                    self.start(ahead.pop_front(), pass, &share, &mut pipeline).await?;
+                    self.start(ahead.pop_front(), pass, &mut pipeline).await?;
                 }
             }
         }
         while !ahead.is_empty() {
-            self.start(ahead.pop_front(), pass, &share, &mut pipeline).await?;
+            self.start(ahead.pop_front(), pass, &mut pipeline).await?;
         }
         pipeline.drain().await?;
         Ok(Done { rest: allowance.rest, ..self.finish() })
@@ -161,12 +156,11 @@ impl Scattering {
         Ok(Routed { entry, dabs, offers })
     }
 
-    /// Adds an entry to `pipeline`, once it has been routed and there is memory for it within the task's `share`.
+    /// Adds an entry to `pipeline`, once it has been routed and there is memory for it.
     async fn start(
         self: &Arc<Self>,
         routing: Option<JoinHandle<Result<Routed, AggregatorError>>>,
         pass: Pass,
-        share: &Budget,
         pipeline: &mut Pipeline<()>,
     ) -> Result<(), AggregatorError> {
         let Some(routing) = routing else { return Ok(()) };
@@ -174,8 +168,7 @@ impl Scattering {
         if routed.dabs.is_empty() && routed.offers.is_empty() {
             return Ok(());
         }
-        let allowed = share.reserve(self.room_for(&routed)).await;
-        let room = self.resources.memory.windows.reserve(self.room_for(&routed)).await.and(allowed);
+        let room = self.resources.memory.windows.reserve(self.room_for(&routed)).await;
         pipeline.push(self.clone().scatter_entry(routed, pass, room)).await
     }
 

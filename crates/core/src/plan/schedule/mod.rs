@@ -64,8 +64,6 @@ struct AggregatorState {
     running: usize,
     /// How many of those are errands.
     errands: usize,
-    /// The seconds that its last finished task took for a unit of cost.
-    last_pace: f64,
     /// Errors and lost races since its last success. It is *trusted* while there are none.
     recent_failures: u32,
     rests_until: Duration,
@@ -249,7 +247,6 @@ impl Schedule {
         self.aggregators[aggregator].errands += usize::from(self.tasks[task].is_errand);
         self.tasks[task].running += 1;
         self.running.insert(grant.epoch, grant);
-        self.note_lag(task);
         self.sources.granted(grant, self.tasks[task].cost);
         self.relist(aggregator);
         self.set_deadline(grant.epoch);
@@ -300,24 +297,17 @@ impl Schedule {
         own: Option<usize>,
         now: Duration,
     ) -> Option<(usize, usize)> {
-        let help = || {
-            self.task_to_help_with(taker, own, now)
-                .filter(|it| self.is_worth_moving(*it, taker, own))
-        };
-        self.task_left_behind(taker, own, now).or_else(help)
+        self.task_left_behind(taker, own, now).or_else(|| self.task_to_help_with(taker, own, now))
     }
 
     fn next_own_task(&self, aggregator: usize, now: Duration) -> Option<usize> {
         let queued = self.aggregators[aggregator].queue.iter().take(LOOKAHEAD).copied();
         let mut allowed = queued.filter(|task| self.may_take(aggregator, *task, now));
-        if self.sources.is_empty() {
-            return allowed.next();
+        match self.sources.is_empty() {
+            true => allowed.next(),
+            false => allowed
+                .min_by_key(|task| self.sources.rank(*task, self.tasks[*task].round, aggregator)),
         }
-        let lags = self.lags_at_home(aggregator);
-        allowed.min_by_key(|task| {
-            let is_put_off = lags && !self.sources.is_at_home(*task, aggregator);
-            (is_put_off, self.sources.rank(*task, self.tasks[*task].round, aggregator))
-        })
     }
 
     /// An aggregator with room, a task that it can take, and the aggregator in whose queue that is.
@@ -327,10 +317,8 @@ impl Schedule {
         takers.iter().find_map(|&Taker { aggregator: taker, .. }| {
             let tail = |&Giver { aggregator: giver, .. }: &Giver| {
                 let tail = *self.aggregators[giver].queue.back()?;
-                (!self.sources.is_crowded(tail)
-                    && self.is_worth_moving((tail, giver), taker, None)
-                    && self.may_take(taker, tail, now))
-                .then_some((tail, giver))
+                (!self.sources.is_crowded(tail) && self.may_take(taker, tail, now))
+                    .then_some((tail, giver))
             };
             let any_tail = || givers.iter().rev().take(LOOKAHEAD).find_map(tail);
             Some((taker, self.more_urgent(taker, None, now).or_else(any_tail)?))
@@ -409,12 +397,7 @@ impl Schedule {
         // A rival is of as little use to a node that reads for itself as to one that saves its own bytes.
         let is_own =
             is_pinned || round.is_some() && self.sources.is_at_home(grant.task, grant.aggregator);
-        // A node that lags is likely to be what is slow, and would get the rival's bytes too.
-        let wait = if is_own || self.sources.has_lagged(grant.task) {
-            wait * PINNED_OVERDUE
-        } else {
-            wait
-        };
+        let wait = if is_own { wait * PINNED_OVERDUE } else { wait };
         // An errand that is late waits for a page or a first link, as its rival would.
         let wait = if is_errand { wait + timeouts::FIRST_TASK_OVERDUE } else { wait };
         let progress =
@@ -447,7 +430,6 @@ impl Schedule {
     fn note_pace(&mut self, grant: Grant, took: Duration) {
         let cost = self.tasks[grant.task].cost;
         let pace = took.as_secs_f64() / cost as f64;
-        self.aggregators[grant.aggregator].last_pace = pace;
         self.sources.finished(grant, pace).iter().for_each(|other| self.set_deadline(other.epoch));
         let is_much_larger = cost / 2 > self.largest_done.0;
         if cost > self.largest_done.0 {

@@ -9,7 +9,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::{LOOKAHEAD, OVERDUE, Schedule, TaskState, cost_of, room_for};
+use super::{LOOKAHEAD, Schedule, TaskState, cost_of, room_for};
 use crate::Cluster;
 use crate::plan::CellStats;
 
@@ -24,13 +24,6 @@ pub(super) struct Rounds {
     errands: VecDeque<usize>,
     /// The cost of the largest task that has been added.
     largest: u64,
-    are_aggregators_in_job: bool,
-}
-
-impl Rounds {
-    pub fn have_begun(&self) -> bool {
-        self.largest > 0
-    }
 }
 
 impl Schedule {
@@ -55,7 +48,6 @@ impl Schedule {
         self.rounds.queued.insert((round, task, aggregator));
         self.rounds.newest = self.rounds.newest.max(round);
         self.rounds.largest = self.rounds.largest.max(cost);
-        self.rounds.are_aggregators_in_job = cluster.aggregators_in_job;
         let room = room_for(cluster, self.rounds.largest);
         if std::mem::replace(&mut self.max_running, room) != room {
             (0..self.aggregators.len()).for_each(|aggregator| self.relist(aggregator));
@@ -93,33 +85,7 @@ impl Schedule {
         };
         let old = self.rounds.queued.iter().take_while(|(round, ..)| *round <= latest);
         let mut old = old.take(LOOKAHEAD).map(|&(_, task, giver)| (task, giver));
-        old.find(|&(task, giver)| {
-            !self.sources.is_busy(task)
-                && self.is_worth_moving((task, giver), taker, own)
-                && self.may_take(taker, task, now)
-        })
-    }
-
-    /// Whether `taker` may take an added `task` from `giver`, in place of its `own` next one if it has any.
-    pub(super) fn is_worth_moving(
-        &self,
-        (task, giver): (usize, usize),
-        taker: usize,
-        own: Option<usize>,
-    ) -> bool {
-        let state = &self.aggregators[giver];
-        let is_in_trouble =
-            state.recent_failures > 0 || state.is_quiet || !state.unreachable.is_empty();
-        if self.tasks[task].round.is_none() || giver == taker || is_in_trouble {
-            return true;
-        }
-        // All would wait for the task, which its own aggregator would have done sooner.
-        let last_pace = self.aggregators[taker].last_pace;
-        let is_slow = self.usual_pace.is_some_and(|usual| last_pace > usual * OVERDUE);
-        // The bytes would cross the network again. A node of the job takes them no faster from another.
-        let stays = own.is_some() || self.rounds.are_aggregators_in_job;
-        let is_detour = stays && self.sources.is_at_home(task, giver);
-        !is_slow && !is_detour && !self.lags_at_home(taker)
+        old.find(|(task, _)| !self.sources.is_busy(*task) && self.may_take(taker, *task, now))
     }
 
     /// Takes note that `task` has left the queue of `giver`.

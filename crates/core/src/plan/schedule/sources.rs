@@ -32,8 +32,6 @@ struct Source {
     left: u64,
     running: Vec<Grant>,
     has_aggregator: bool,
-    /// Whether it has ever been granted a task of a round while it [lagged](Sources::lags).
-    has_lagged: bool,
     /// The last two aggregators to finish one of its tasks, the latest last, and their seconds for a unit of cost.
     paces: Vec<(usize, f64)>,
 }
@@ -95,17 +93,6 @@ impl Sources {
         self.by_left.insert((source.left, node));
     }
 
-    /// Whether `node` has over one task more left than the median source.
-    fn lags(&self, node: NodeId, cost_of: impl Fn(usize) -> u64) -> bool {
-        let Some(Source { queued, left, .. }) = self.all.get(&node) else { return false };
-        let median = self.by_left.iter().rev().nth(self.all.len() / 2).map_or(0, |(left, _)| *left);
-        queued.front().is_some_and(|(task, _)| left.saturating_sub(median) > cost_of(*task))
-    }
-
-    pub fn has_lagged(&self, task: usize) -> bool {
-        self.of(task).is_some_and(|source| source.has_lagged)
-    }
-
     pub fn is_busy(&self, task: usize) -> bool {
         self.of(task).is_some_and(|source| source.running.len() >= BUSY)
     }
@@ -164,23 +151,6 @@ impl Schedule {
             self.sources.add(node, (task, aggregator), self.tasks[task].cost, |_| true);
         }
         self
-    }
-
-    /// Whether the node of `aggregator` lags in a restart. Work for others would then take that node's time.
-    pub(super) fn lags_at_home(&self, aggregator: usize) -> bool {
-        let home = self.sources.homes.get(aggregator).copied().flatten();
-        let lags = |node| self.sources.lags(node, |task| self.tasks[task].cost);
-        self.rounds.have_begun() && home.is_some_and(lags)
-    }
-
-    /// Remembers whether the source of `task` lags in a restart.
-    pub(super) fn note_lag(&mut self, task: usize) {
-        let node = self.sources.of_task.get(&task).filter(|_| self.rounds.have_begun());
-        if node.is_some_and(|node| self.sources.lags(*node, |task| self.tasks[task].cost))
-            && let Some((_, source)) = self.sources.of_mut(task)
-        {
-            source.has_lagged = true;
-        }
     }
 
     /// A task that `taker` should do before its `own` next one, if it has any, and the aggregator that has it.

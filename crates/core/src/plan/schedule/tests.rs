@@ -288,34 +288,3 @@ fn a_task_that_is_two_rounds_behind_goes_before_an_aggregators_own() {
     schedule.finished(Epoch(4), at(10));
     assert_eq!(grants(&mut schedule, at(10)), [(1, 2, 5), (1, 5, 6)]);
 }
-
-#[test]
-fn a_slow_aggregator_takes_no_task_of_a_round_from_one_that_works() {
-    let (cluster, mut schedule, stats) = for_rounds();
-    (0..7).for_each(|_| schedule.add(&cluster, 0, 0, &stats));
-    (0..2).for_each(|_| schedule.add(&cluster, 0, 1, &stats));
-    assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1), (1, 7, 2), (0, 1, 3), (1, 8, 4)]);
-    schedule.finished(Epoch(1), at(100));
-    schedule.finished(Epoch(3), at(100));
-    assert_eq!(grants(&mut schedule, at(100)), [(0, 2, 5), (0, 3, 6)]);
-    schedule.finished(Epoch(2), at(300));
-    assert_eq!(grants(&mut schedule, at(300)), []);
-    schedule.failed(Epoch(5), at(300));
-    assert_eq!(grants(&mut schedule, at(300)), [(1, 6, 7)]);
-}
-
-#[test]
-fn an_aggregator_whose_node_lags_in_a_restart_reads_for_that_node_first() {
-    let first_grants = |own_tasks: usize| {
-        let (cluster, schedule, stats) = for_rounds();
-        let mut schedule = schedule.with_sources(|_| None, vec![Some(NodeId(0)), None]);
-        let for_node = |node| CellStats { top: vec![(NodeId(node), stats.bytes)], ..stats.clone() };
-        schedule.add(&cluster, 0, 0, &for_node(1));
-        (2..6).for_each(|node| schedule.add(&cluster, 0, 1, &for_node(node)));
-        (0..own_tasks).for_each(|_| schedule.add(&cluster, 1, 0, &for_node(0)));
-        let granted = grants(&mut schedule, at(0)).into_iter().filter(|(it, ..)| *it == 0);
-        Vec::from_iter(granted.map(|(_, task, _)| task))
-    };
-    assert_eq!(first_grants(2), [0, 5]);
-    assert_eq!(first_grants(5), [5, 6]);
-}
