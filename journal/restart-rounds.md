@@ -42,7 +42,7 @@ Times are virtual seconds from the end of the first task, with the part of them 
 | not kept: an aggregator whose node lags reads for no other, such a node is raced later, and a node of the job gets no help | 86; 7% | 89; 6% | 76; 7% | 89; 11% |
 
 The servers need about 68 s. Separate aggregators are held by their own machines, each of which carries three nodes' worth of bytes. On three more seeds the fourth line took them from 94, 94 and 99 s to 88, 92 and 90.
-The fifth line also has later changes to hedging and to lost tasks, with which the third took 91, 96, 77 and 99 s. On one more seed it was slower, at 95 s against 90. Neither of the last two lines has run on real machines.
+The fifth line also has later changes to hedging and to lost tasks, with which the third took 91, 96, 77 and 99 s. On one more seed it was slower, at 95 s against 90. Neither of the last two lines has run on real machines. Commit f1ce6345 has both.
 
 With real processes on one machine, 15 restarts of 900 MB in four layers with holes, and with 1.6 or 2.3 million pieces a node, got every byte right. Servers and aggregators were killed or paused in 13 of them, or nodes and ranks were paused or cut off.
 The simulator's regrid scenarios now draw restarts of many rounds, with updates and all their faults.
