@@ -42,6 +42,7 @@ To stand in for the Xeon, a trial put a fence after every second line that went 
 | timed | 11.8 | 11.5 |
 
 On another host of that kind, a fence for each row gave 14.7, one for each batch 14.7, and `memcpy` 15.2.
+In [the last comparison](few-nodes.md#against-82c256a9) the restart had 0.85 of its limit, and 0.83 before.
 So on AMD this case gains nothing from any way: it waits for [a lock in the kernel](few-nodes.md#what-is-left), as its limit does.
 If `memcpy` is as near to the limit on the Xeon as it is here, the restart there is now above 0.7 of it. That is a prediction.
 
