@@ -1042,3 +1042,4 @@ These have had no second reader.
 - `servers/damaged_copy_passes_for_a_torn_one` and `servers/recovery_takes_a_damaged_copy_for_the_newest` give `sheaf recover` the `--without` that it now names. They ask for the same outcome.
 - Two unit tests of `core/scatter` expect [smaller rounds](restart-rounds.md). A million pieces a node must fit in the rounds that are live together, where they had to fit in one. The test of the layers' order has eight rounds in place of two.
 - The new scenario `long-tasks` allows a late partial save while aggregators restart in turn. Two seeds of 24 took 1,055 and 1,127 s, where the disks need 400 and the bound is 1,000. It also allows a refusal there. Both are [an open bug](long-tasks.md).
+- The simulator allows [one more second beside a stalled job](bugs/stalled-job-passes-for-a-slow-one.md) now and then.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use sheaf_core::{ByteRange, Checkpoint, Cluster};
+use sheaf_core::{ByteRange, Checkpoint, Cluster, timeouts};
 use sheaf_net::{Host, Step};
 
 use super::{load, save};
@@ -63,7 +63,10 @@ async fn within(world: &World, allowed: Duration, job: impl Future<Output = ()>)
     let took = world.now().saturating_sub(began);
     world.count(format!("healthy jobs of {} s", took.as_secs()));
     if took > allowed {
-        world.violate(Promise::Progress, format!("other jobs held up a job for {took:?}"));
+        // This excuses nothing. It only names an open bug.
+        let is_one_turn = took <= allowed + timeouts::turn_wait(&world.cluster);
+        let cause = if is_one_turn { ", as if until a turn was recalled" } else { "" };
+        world.violate(Promise::Progress, format!("other jobs held up a job for {took:?}{cause}"));
     }
 }
 

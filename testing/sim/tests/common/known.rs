@@ -12,7 +12,7 @@ pub const CRAWLING_AGGREGATOR: Failure =
 pub const LEADER_DIES_BEFORE_REFUSING: Failure =
     Failure(Promise::Progress, "too long, after its leader died just before the refusal");
 
-/// And for these four, which have no scenarios of their own yet.
+/// And for these five, which have no scenarios of their own yet.
 const REFUSAL_IN_A_FAILING_FOLDER: Failure =
     Failure(Promise::Progress, "too long, since the folder kept failing to record its refusal");
 
@@ -25,15 +25,18 @@ const UNVERIFIED_SMALL_CLUSTER: Failure = Failure(
     Promise::Progress,
     "after a recovered catalog of three servers has restarted beside a lost disk",
 );
+const STALL_TAKEN_FOR_SLOWNESS: Failure =
+    Failure(Promise::Progress, "as if until a turn was recalled");
 
 /// The open bugs that random faults meet now and then. The first two have tests that are expected to fail.
-const OPEN_BUGS: [Failure; 6] = [
+const OPEN_BUGS: [Failure; 7] = [
     CRAWLING_AGGREGATOR,
     LEADER_DIES_BEFORE_REFUSING,
     REFUSAL_IN_A_FAILING_FOLDER,
     ROOM_FOR_A_CHANGED_DRAFT,
     REFUSAL_AFTER_A_PAUSE,
     UNVERIFIED_SMALL_CLUSTER,
+    STALL_TAKEN_FOR_SLOWNESS,
 ];
 /// Besides the first, one seed in so many may meet those. If more do, something else has gone wrong.
 const SEEDS_PER_OPEN_BUG: u64 = 1000;
