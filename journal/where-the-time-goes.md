@@ -5,6 +5,64 @@
 **The question.** With two nodes and an aggregator on each compute machine, as the whole must have them on 500 machines, do the scripts run, and where do a save with three faults and its restart spend their time?
 And how much of that goes once tasks keep their work, rounds overlap, and rebuilds begin early? One machine has no links and no slow members. A sixteenth is the smallest cluster with the whole's load on each node, and groups of 16+2.
 
+### The times
+
+**On the same machines, the save with three faults fell from 114 to 104 s, and its restart from 168 to 127 s.** On quicker machines both took 80 s. No call failed, and every restart found every byte right.
+
+Each cluster had 16 five-core compute machines with two nodes of 16 ranks each, 20 one-core servers and three etcd members. The load is 250 GB that do not compress.
+These are **virtual machines**, whose network is tunnels that run on their own cores. Each figure is **one run** of a release build, by [`cirrus-9`](../bench/yardsticks/machines/cirrus-9), and only `node_ports` was set.
+The clusters differ more than the builds do, so compare within one. The limit is `bare`, scaled from 150 GB. [The full tables](results/machines/sixteenth-two-nodes.md).
+
+| seconds, and times the limit | build | limit | separate aggregators, three faults | its restart, with all three out | save in the job | its restart |
+| --- | --- | ---: | ---: | ---: | ---: | ---: |
+| first cluster | 9f7053ad, before this work | 54.3 | 124.2; 2.29 | 137.2; 2.53 | 82.4; 1.52 | 89.3; 1.64 |
+| second, with one very slow machine | 6e54fee4, halfway | 77.6 | **200.3**; 2.58 | 149.5; 1.93 | 98.9; 1.27 | 133.5; 1.72 |
+| third | 8588ada5, nearly all | 43.5 | 79.8; 1.83 | 80.1; 1.84 | | |
+| fourth | **9174e2f5, all** | 53.9 | **103.7; 1.92** | **127.2; 2.36** | **79.8; 1.48** | **80.8; 1.50** |
+| fourth, afterwards | 9f7053ad | 53.9 | 114.0; 2.12 | 167.8; 3.11 | | |
+
+| the fourth cluster, at 9174e2f5 | three faults | its restart | save in the job | its restart |
+| --- | --- | --- | --- | --- |
+| *Seconds until half, 90% and all had finished* | | | | |
+| plan: the first request for data | 0.4, 0.6, 0.8 | 0.2, 0.2, 0.2 | 0.4, 0.5, 0.8 | 0.3, 0.3, 0.3 |
+| transfer: compute machines | 97.2, 97.5, 97.5 | 124.7, 126.0, 126.2 | 76.2, 77.3, 79.4 | 70.9, 80.2, 80.4 |
+| transfer: servers | 97.3, 97.4, 97.4 | 124.6, 124.8, 124.8 | 78.5, 78.6, 78.7 | 78.0, 78.2, 78.3 |
+| seal, with what was rebuilt | 98.8, 100.9, 101.3 | | 78.6, 78.8, 78.8 | |
+| *The typical request, and the slowest 1%* | | | | |
+| a stripe's write or read, ms | 51; 374 | 38; 180 | 208; 992 | 59; 900 |
+| between nodes, ms | 266; 2,166, of 12 MB | 56; 580, of 0.9 MB | | 11; 1,149, of 0.3 MB |
+| a task, s | 5; 25 | 3; 40 | 18; 34 | 3; 20 |
+| *Percent of the time, up to the 90%* | *compute; servers* | *compute; servers* | *compute; servers* | *compute; servers* |
+| computing: Sheaf's own code | 5; 8 | 6; 6 | 4; 8 | 4; 8 |
+| sending and writing: its system calls | 3; 8 | 5; 5 | 3; 9 | 3; 8 |
+| the tunnel, and the rest of the kernel | 17; 46 | 17; 27 | 9; 48 | 15; 38 |
+| stolen by the host | 4; 17 | 8; 5 | 6; 24 | 11; 14 |
+| waiting for its disk | 0; 2 | 0; 2 | 0; 1 | 0; 2 |
+| waiting for servers | 5; | 1; | **77**; | **46**; |
+| waiting for nodes, or for both | **56**; | **54**; | 0; | 10; |
+| waiting to be asked | 10; 20 | 11; **55** | 1; 8 | 11; 31 |
+| *Why the last were last* | all ended together; then 6 s of rebuilding | all ended together | a machine with 47% stolen | two machines with 44 and 55% stolen |
+
+A separate aggregator took at most 181 MB of its 256, a server 198 of its 512, and the library on a node 305 of its 478.
+
+### What changed, and what stands in the way
+
+- **The waves are gone.** Through separate aggregators the servers now send 83 to 117 MB/s each in every 10 s but the last, where they sent 18 to 176. The first read of a round no longer waits for the last round.
+- **Reads are no longer given up with no fault.** The restart in the job gave up 0.4% of them, and 8.9% in the second cluster, before [that change](hedging-busy-servers.md).
+- **The rebuild overlaps.** From the transfer's end to the commit took 6.3 s, against 12.9 s on the same machines. It took 1.4 s in the third cluster, whose slow node left time for all of it.
+- **The way between a node and its aggregator is now the limit**, and nothing is full. With none of Sheaf's code, one connection between two compute machines of the first cluster carried 90 to 260 MB/s.
+  Four to one machine carried 170 to 425, and four to different machines 140 to 550. An aggregator has five windows, and one connection to each node. More connections for a pair, or writing a window's first stripes while its last are pulled, are untried.
+- **One very slow machine sets the time.** In the second cluster one had 52 to 64% stolen, and moved at most about 170 MB/s, so its two nodes needed over 100 s. The others had finished by then.
+  A quarter of what it moved was its aggregator's work for other nodes, and races. [Rules against that](restart-rounds.md) are written and left out, since they have not run on machines. Among 256 machines there will be several such.
+
+### What we got wrong
+
+The save of 200 s showed two bugs, and neither has had so slow a machine again.
+No early rebuild began, since [each server reported a twentieth of its room](bugs/servers-of-other-machines-shared-the-disk.md). That bug also slowed nearly full disks, and may be why servers "slowed down after 11 GB" below.
+And our sooner hedge at the seal rebuilt a healthy server's share beside the lost one's, for 51 s, although that server had answered after 3 s. [A hedge now begins anew](save-tail.md) then.
+
+The four clusters took 81 core-hours. Every machine was an AMD EPYC.
+
 ## The whole load, on 500 machines
 
 **The question.** On default settings, does the present code save 4 TB from 8,192 ranks and give every byte back, and within the ceiling of 240 s when three faults strike?

@@ -51,3 +51,6 @@ The three files `55-percent-9c677f15*` are the same for **55% of the whole**.
 
 `full-0.3.jsonl` has the unedited reports of [the whole load](../../where-the-time-goes.md#the-whole-load-on-500-machines), 4 TB at 5317677e: the save, and its restart.
 `full-0.3.md` has their tables and those of `bare`, with the machines' names changed. The two files `full-0.3-rehearsals*` are the same for the two small clusters before it. The first line is of the first.
+
+`sixteenth-two-nodes.jsonl` has the unedited reports of [a sixteenth in the whole's shape](../../where-the-time-goes.md#a-sixteenth-in-the-wholes-shape), in the order in which they ran.
+`sixteenth-two-nodes.md` has their tables, with the machines' names changed. The labels that end in `before`, `mid` and `late` are the first three clusters, and `after` and `old` are the fourth.

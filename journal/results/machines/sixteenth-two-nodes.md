@@ -984,3 +984,550 @@ Of the last servers: 2 busy with late work, 1 a slower machine.
 | servers, 0 to 10 s | 0 | 8 | 20 | 35 | 30 | 0 | 0 | 0 | 0 | 6 | 330 | 0 | 0 | 329 | 20 |
 | servers, 10 to 20 s | 0 | 8 | 20 | 36 | 30 | 0 | 0 | 0 | 0 | 6 | 328 | 0 | 0 | 327 | 16 |
 | servers, 20 to 26 s | 0 | 7 | 19 | 34 | 28 | 1 | 0 | 0 | 0 | 11 | 303 | 0 | 0 | 304 | 17 |
+
+## faults-after: save of 250 GB, 103.7 s
+
+Records of 16 aggregators, 20 servers, 3 catalogs.
+The limit by `bare-after`, scaled from 150 GB, is 53.9 s, and this is **1.92** times that.
+The root's plan, transfer and sync took 0.1, 97.0, 6.3 s. For each byte, 1.177 went to or from servers and 0.592 between nodes.
+Untimed: 4 s to meet, 16 s to prepare, and 3 s afterwards.
+Events: 20 `revocation`, 2 `reclaim`, 1 `late_entry`, 1 `early_rebuild`, 1 `rebuild`, 1 `maintenance_owner`.
+lose-server on m13 after 40.7 s.
+kill-aggregator on m27 after 15.7 s.
+pause-aggregator on m34 after 23.4 s.
+
+| seconds until | of | half | 90% | the last | tail |
+| --- | --- | --- | --- | --- | --- |
+| plan: its first request for bulk data is sent | 16 aggregators | 0.4 | 0.6 | 0.8 | 0.2 |
+| transfer: its link has carried all | 16 aggregators | 97.2 | 97.5 | 97.5 | 0.0 |
+| transfer: its link has carried all | 20 servers | 97.3 | 97.4 | 97.4 | 0.0 |
+| seal: its disk has written all | 20 servers | 98.8 | 100.9 | 101.3 | 0.4 |
+| read-back: its disk has read all | 20 servers | 99.7 | 101.0 | 101.4 | 0.4 |
+| commit: its ranks have returned | 16 aggregators | 103.7 | 103.7 | 103.7 | 0.0 |
+
+| request | count | KB | typical, ms | slowest 1% | slowest | given up | seconds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `server::Confirm` | 19 | 0 | 12.3 | 22.1 | 22.1 | 0 | 103.6 to 103.6 |
+| `server::Delete` | 125 | 0 | 9.2 | 208.2 | 265.7 | 0 | 15.9 to 102.7 |
+| `server::ExpectServer` | 390 | 0 | 17.3 | 179.9 | 454.5 | 0 | 0.4 to 62.4 |
+| `server::Fence` | 192 | 0 | 2.7 | 134.2 | 155.4 | 0 | 15.8 to 103.5 |
+| `server::Inventory` | 154 | 0 | 3.0 | 208.2 | 208.2 | 0 | 15.9 to 102.7 |
+| `server::MeasureRoom` | 418 | 0 | 4.9 | 188.9 | 241.0 | 0 | 51.5 to 96.5 |
+| `server::Probe` | 2270 | 0 | 26.8 | 412.3 | 1329.6 | 33 | 1.5 to 102.7 |
+| `server::Read` | 4820 | 988 | 43.7 | 148.0 | 293.0 | 43 | 87.6 to 100.7 |
+| `server::ReadBack` | 19 | 0 | 55.8 | 115.9 | 115.9 | 0 | 103.5 to 103.6 |
+| `server::Replicate` | 39 | 0 | 22.1 | 39.6 | 39.6 | 0 | 0.2 to 103.7 |
+| `server::Seal` | 19 | 0 | 105.2 | 155.4 | 155.4 | 0 | 97.3 to 97.5 |
+| `server::SealOwn` | 2644 | 0 | 4.9 | 105.2 | 293.0 | 0 | 87.7 to 103.5 |
+| `server::TimeWrites` | 19 | 0 | 3.5 | 7.5 | 7.5 | 0 | 97.3 to 97.3 |
+| `server::Write` | 287059 | 1030 | 50.6 | 373.9 | 1539.1 | 1808 | 0.4 to 103.5 |
+| `share::Pull` | 12715 | 12059 | 265.7 | 2165.7 | 3047.4 | 95 | 0.3 to 103.5 |
+| a task | 420 | 595238 | 4580 | 25080 | 37120 |  | 0.3 to 103.5 |
+
+| mean % | own code | its system calls | tunnel | other | stolen | waits: its disk | servers | nodes | both | to be asked | MB/s in | out | read | written | disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| aggregators, 0 to 97 s | 5 | 3 | 8 | 9 | 4 | 0 | 5 | 15 | 41 | 10 | 91 | 280 | 0 | 0 | 0 |
+| servers, 0 to 97 s | 8 | 8 | 17 | 29 | 17 | 2 | 0 | 0 | 0 | 20 | 151 | 1 | 151 | 151 | 15 |
+| catalogs, 0 to 104 s | 4 | 3 | 3 | 2 | 5 | 1 | 0 | 0 | 0 | 82 | 0 | 0 | 0 | 0 | 3 |
+
+| whole call | GB on a link: least, median, most | processor s a GB: own code | its system calls | tunnel | stolen | segments resent | most MB of memory | most connections |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| aggregators | 20.6, 37.4, 52.8 | 0.62 | 0.41 | 1.06 | 0.52 | 2152 | 16260 | 603 |
+| servers | 7.4, 15.9, 16.1 | 0.51 | 0.52 | 1.12 | 1.11 | 88 | 163 | 274 |
+| catalogs | 0.0, 0.0, 0.0 |  |  |  |  | 141 | 103 | 369 |
+
+| the last | done at | bytes, over the median | processor a byte, likewise | stolen, % | in the tail: busy, % | disk busy, % | why |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| aggregator m38 | 97.5 | 0.86 | 1.12 | 8 | 17 | 0 | waiting for others |
+| aggregator m30 | 97.5 | 0.99 | 1.20 | 10 | 37 | 0 | waiting for others |
+| aggregator m26 | 97.5 | 1.13 | 1.24 | 14 | 47 | 0 | waiting for others |
+| server m16 | 97.4 | 0.92 | 1.19 | 21 | 45 | 9 | waiting for others |
+| server m3 | 97.4 | 0.90 | 1.25 | 21 | 56 | 11 | waiting for others |
+| server m8 | 97.4 | 0.87 | 1.27 | 21 | 46 | 11 | waiting for others |
+
+Of the last aggregators: 3 waiting for others.
+Of the last servers: 3 waiting for others.
+Requests to the median aggregator take 38 ms a MB. The slowest are m23 67 (3% stolen), m35 63 (3% stolen), m28 61 (1% stolen).
+Requests to the median server take 68 ms a MB. The slowest are m8 109 (20% stolen), m22 107 (25% stolen), m21 107 (22% stolen).
+
+| mean % | own code | its system calls | tunnel | other | stolen | waits: its disk | servers | nodes | both | to be asked | MB/s in | out | read | written | disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| aggregators, 0 to 10 s | 5 | 5 | 8 | 8 | 4 | 0 | 28 | 1 | 39 | 3 | 58 | 281 | 0 | 0 | 0 |
+| aggregators, 10 to 20 s | 5 | 3 | 9 | 9 | 4 | 0 | 7 | 2 | 58 | 2 | 78 | 327 | 0 | 0 | 0 |
+| aggregators, 20 to 30 s | 5 | 3 | 9 | 10 | 4 | 0 | 0 | 16 | 45 | 8 | 95 | 307 | 0 | 4 | 0 |
+| aggregators, 30 to 40 s | 5 | 3 | 8 | 9 | 8 | 0 | 1 | 15 | 41 | 10 | 89 | 302 | 0 | 0 | 0 |
+| aggregators, 40 to 50 s | 5 | 3 | 8 | 10 | 5 | 0 | 3 | 7 | 47 | 11 | 96 | 302 | 0 | 0 | 0 |
+| aggregators, 50 to 60 s | 5 | 3 | 8 | 10 | 3 | 0 | 1 | 19 | 40 | 11 | 102 | 285 | 0 | 0 | 0 |
+| aggregators, 60 to 70 s | 5 | 3 | 9 | 10 | 2 | 0 | 5 | 5 | 49 | 11 | 118 | 326 | 0 | 0 | 0 |
+| aggregators, 70 to 80 s | 4 | 3 | 8 | 10 | 2 | 0 | 2 | 18 | 42 | 11 | 101 | 289 | 0 | 0 | 0 |
+| aggregators, 80 to 90 s | 3 | 2 | 6 | 8 | 3 | 0 | 1 | 40 | 25 | 11 | 86 | 208 | 0 | 0 | 0 |
+| aggregators, 90 to 100 s | 4 | 2 | 5 | 8 | 3 | 0 | 4 | 27 | 22 | 26 | 97 | 121 | 0 | 0 | 0 |
+| aggregators, 100 to 104 s | 1 | 1 | 2 | 3 | 1 | 0 | 0 | 29 | 8 | 55 | 27 | 35 | 0 | 0 | 0 |
+| servers, 0 to 10 s | 7 | 10 | 18 | 31 | 21 | 1 | 0 | 0 | 0 | 12 | 177 | 0 | 160 | 174 | 14 |
+| servers, 10 to 20 s | 9 | 9 | 18 | 33 | 24 | 1 | 0 | 0 | 0 | 6 | 199 | 0 | 198 | 199 | 17 |
+| servers, 20 to 30 s | 8 | 8 | 18 | 32 | 20 | 1 | 0 | 0 | 0 | 12 | 169 | 0 | 173 | 169 | 16 |
+| servers, 30 to 40 s | 8 | 9 | 18 | 32 | 20 | 1 | 0 | 0 | 0 | 11 | 170 | 0 | 166 | 169 | 16 |
+| servers, 40 to 50 s | 8 | 8 | 18 | 31 | 20 | 2 | 0 | 0 | 0 | 14 | 164 | 0 | 164 | 163 | 16 |
+| servers, 50 to 60 s | 8 | 8 | 18 | 30 | 15 | 2 | 0 | 0 | 0 | 20 | 146 | 0 | 142 | 145 | 14 |
+| servers, 60 to 70 s | 8 | 8 | 18 | 31 | 20 | 2 | 0 | 0 | 0 | 13 | 165 | 0 | 162 | 164 | 18 |
+| servers, 70 to 80 s | 8 | 8 | 18 | 30 | 15 | 2 | 0 | 0 | 0 | 20 | 150 | 0 | 151 | 150 | 16 |
+| servers, 80 to 90 s | 6 | 6 | 14 | 24 | 7 | 3 | 0 | 0 | 0 | 41 | 98 | 0 | 103 | 98 | 10 |
+| servers, 90 to 100 s | 5 | 6 | 11 | 15 | 4 | 3 | 0 | 0 | 0 | 56 | 43 | 24 | 71 | 44 | 8 |
+| servers, 100 to 104 s | 2 | 2 | 2 | 4 | 2 | 2 | 0 | 0 | 0 | 87 | 7 | 0 | 9 | 7 | 3 |
+
+## faults-restart-after: restart of 250 GB, 127.2 s
+
+Records of 16 aggregators, 20 servers, 3 catalogs.
+The limit by `bare-after`, scaled from 150 GB, is 53.9 s, and this is **2.36** times that.
+The root's plan, transfer and sync took 0.1, 126.8, 0.0 s. For each byte, 1.000 went to or from servers and 0.647 between nodes.
+Untimed: 1 s to meet, 7 s to prepare, and 7 s afterwards.
+Events: 5 `revocation`, 4 `reclaim`, 2 `late_entry`.
+
+| seconds until | of | half | 90% | the last | tail |
+| --- | --- | --- | --- | --- | --- |
+| plan: its first request for bulk data is sent | 14 aggregators | 0.2 | 0.2 | 0.2 | 0.0 |
+| transfer: its link has carried all | 16 aggregators | 124.7 | 126.0 | 126.2 | 0.2 |
+| transfer: its link has carried all | 19 servers | 124.6 | 124.8 | 124.8 | 0.0 |
+| seal: its disk has written all | 12 servers | 104.7 | 125.8 | 127.1 | 1.3 |
+| its disk has read all | 19 servers | 124.6 | 124.8 | 124.8 | 0.0 |
+| it has returned | 16 aggregators | 127.1 | 127.2 | 127.2 | 0.0 |
+
+| request | count | KB | typical, ms | slowest 1% | slowest | given up | seconds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `post::HandOver` | 266991 | 937 | 55.8 | 580.1 | 1696.9 | 55 | 0.1 to 127.0 |
+| `server::ExpectServer` | 19 | 0 | 2.1 | 6.5 | 6.5 | 0 | 5.2 to 5.3 |
+| `server::Probe` | 87 | 0 | 2.8 | 24.3 | 24.3 | 0 | 5.2 to 125.7 |
+| `server::Read` | 242953 | 1030 | 37.7 | 179.9 | 992.1 | 19 | 0.1 to 126.3 |
+| `server::Replicate` | 57 | 0 | 19.1 | 39.6 | 39.6 | 0 | 0.1 to 127.1 |
+| a task | 532 | 469925 | 3270 | 40190 | 53850 |  | 0.2 to 127.0 |
+
+| mean % | own code | its system calls | tunnel | other | stolen | waits: its disk | servers | nodes | both | to be asked | MB/s in | out | read | written | disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| aggregators, 0 to 126 s | 6 | 5 | 6 | 11 | 8 | 0 | 1 | 34 | 20 | 11 | 202 | 79 | 0 | 0 | 0 |
+| servers, 0 to 125 s | 6 | 5 | 15 | 12 | 5 | 2 | 0 | 0 | 0 | 55 | 0 | 101 | 100 | 0 | 4 |
+| catalogs, 0 to 127 s | 3 | 3 | 2 | 2 | 5 | 0 | 0 | 0 | 0 | 85 | 0 | 0 | 0 | 0 | 2 |
+
+| whole call | GB on a link: least, median, most | processor s a GB: own code | its system calls | tunnel | stolen | segments resent | most MB of memory | most connections |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| aggregators | 15.5, 36.0, 49.7 | 1.02 | 0.81 | 1.13 | 1.35 | 2008 | 16346 | 747 |
+| servers | 0.0, 14.2, 14.7 | 0.55 | 0.52 | 1.49 | 0.44 | 1806 | 167 | 272 |
+| catalogs | 0.0, 0.0, 0.0 |  |  |  |  | 41 | 107 | 363 |
+
+| the last | done at | bytes, over the median | processor a byte, likewise | stolen, % | in the tail: busy, % | disk busy, % | why |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| aggregator m31 | 126.2 | 1.13 | 0.83 | 3 | 22 | 0 | more work |
+| aggregator m35 | 126.0 | 0.92 | 0.76 | 0 | 14 | 0 | waiting for others |
+| aggregator m38 | 125.7 | 1.01 | 1.88 | 34 | 78 | 0 | waiting for others |
+| server m16 | 124.8 | 0.78 | 1.09 | 2 | 29 | 3 | waiting for others |
+| server m3 | 124.8 | 0.74 | 1.35 | 5 | 33 | 2 | waiting for others |
+| server m7 | 124.7 | 0.87 | 1.00 | 1 | 31 | 3 | waiting for others |
+
+Of the last aggregators: 2 waiting for others, 1 more work.
+Of the last servers: 3 waiting for others.
+Requests to the median aggregator take 125 ms a MB. The slowest are m34 239 (3% stolen), m38 161 (34% stolen), m37 156 (11% stolen).
+Requests to the median server take 47 ms a MB. The slowest are m18 54 (17% stolen), m5 53 (9% stolen), m22 53 (15% stolen).
+
+| mean % | own code | its system calls | tunnel | other | stolen | waits: its disk | servers | nodes | both | to be asked | MB/s in | out | read | written | disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| aggregators, 0 to 10 s | 6 | 6 | 6 | 11 | 4 | 0 | 2 | 25 | 21 | 19 | 199 | 60 | 0 | 0 | 0 |
+| aggregators, 10 to 20 s | 6 | 5 | 6 | 10 | 8 | 0 | 0 | 34 | 22 | 9 | 196 | 68 | 0 | 0 | 0 |
+| aggregators, 20 to 30 s | 6 | 5 | 7 | 11 | 8 | 0 | 1 | 28 | 23 | 10 | 224 | 79 | 0 | 0 | 0 |
+| aggregators, 30 to 40 s | 6 | 5 | 6 | 11 | 8 | 0 | 0 | 32 | 22 | 10 | 210 | 76 | 0 | 0 | 0 |
+| aggregators, 40 to 50 s | 6 | 5 | 6 | 11 | 7 | 0 | 0 | 36 | 19 | 10 | 208 | 75 | 0 | 0 | 0 |
+| aggregators, 50 to 60 s | 5 | 4 | 7 | 11 | 7 | 0 | 0 | 39 | 17 | 9 | 203 | 89 | 0 | 0 | 0 |
+| aggregators, 60 to 70 s | 5 | 4 | 6 | 11 | 11 | 0 | 0 | 37 | 16 | 10 | 188 | 86 | 0 | 0 | 0 |
+| aggregators, 70 to 80 s | 5 | 4 | 6 | 11 | 8 | 0 | 0 | 38 | 19 | 9 | 190 | 82 | 0 | 0 | 0 |
+| aggregators, 80 to 90 s | 6 | 5 | 6 | 11 | 8 | 0 | 1 | 35 | 19 | 9 | 208 | 78 | 0 | 0 | 0 |
+| aggregators, 90 to 100 s | 6 | 5 | 7 | 12 | 8 | 0 | 1 | 33 | 20 | 8 | 225 | 92 | 0 | 0 | 0 |
+| aggregators, 100 to 110 s | 6 | 5 | 6 | 11 | 9 | 0 | 0 | 37 | 18 | 8 | 200 | 80 | 0 | 0 | 0 |
+| aggregators, 110 to 120 s | 6 | 5 | 7 | 12 | 8 | 0 | 1 | 30 | 23 | 8 | 208 | 83 | 0 | 0 | 0 |
+| aggregators, 120 to 127 s | 4 | 3 | 4 | 8 | 6 | 0 | 1 | 28 | 13 | 33 | 124 | 56 | 0 | 0 | 0 |
+| servers, 0 to 10 s | 6 | 6 | 17 | 13 | 5 | 3 | 0 | 0 | 0 | 50 | 0 | 112 | 112 | 2 | 6 |
+| servers, 10 to 20 s | 6 | 6 | 16 | 12 | 5 | 3 | 0 | 0 | 0 | 53 | 0 | 103 | 103 | 0 | 5 |
+| servers, 20 to 30 s | 6 | 6 | 17 | 13 | 6 | 3 | 0 | 0 | 0 | 48 | 0 | 117 | 117 | 0 | 5 |
+| servers, 30 to 40 s | 6 | 6 | 16 | 12 | 5 | 3 | 0 | 0 | 0 | 53 | 0 | 108 | 107 | 1 | 5 |
+| servers, 40 to 50 s | 6 | 6 | 16 | 12 | 5 | 3 | 0 | 0 | 0 | 53 | 0 | 107 | 107 | 1 | 5 |
+| servers, 50 to 60 s | 5 | 5 | 14 | 11 | 4 | 2 | 0 | 0 | 0 | 60 | 0 | 91 | 91 | 0 | 4 |
+| servers, 60 to 70 s | 5 | 4 | 12 | 10 | 3 | 2 | 0 | 0 | 0 | 64 | 0 | 83 | 82 | 0 | 3 |
+| servers, 70 to 80 s | 5 | 5 | 13 | 11 | 4 | 2 | 0 | 0 | 0 | 60 | 0 | 87 | 87 | 0 | 4 |
+| servers, 80 to 90 s | 6 | 6 | 16 | 12 | 4 | 2 | 0 | 0 | 0 | 54 | 0 | 105 | 105 | 0 | 4 |
+| servers, 90 to 100 s | 6 | 6 | 16 | 13 | 4 | 2 | 0 | 0 | 0 | 53 | 0 | 107 | 107 | 0 | 5 |
+| servers, 100 to 110 s | 6 | 5 | 15 | 12 | 4 | 2 | 0 | 0 | 0 | 57 | 0 | 96 | 96 | 0 | 4 |
+| servers, 110 to 120 s | 6 | 5 | 15 | 12 | 6 | 2 | 0 | 0 | 0 | 53 | 0 | 101 | 100 | 0 | 4 |
+| servers, 120 to 127 s | 3 | 3 | 9 | 8 | 3 | 1 | 0 | 0 | 0 | 73 | 0 | 54 | 54 | 0 | 2 |
+
+## bare-after: bare of 150 GB, 32.3 s
+
+Records of 16 nodes, 20 servers, 3 catalogs.
+That is until the last sender's bytes and parity were synced. 0 began late, and 0 MiB went unconfirmed.
+Untimed: 5 s to meet, 2 s to prepare, and 1 s afterwards.
+Events: 2 `reclaim`.
+
+| seconds until | of | half | 90% | the last | tail |
+| --- | --- | --- | --- | --- | --- |
+| transfer: its link has carried all | 16 nodes | 29.9 | 30.4 | 32.3 | 1.9 |
+| transfer: its link has carried all | 20 servers | 31.6 | 31.7 | 31.8 | 0.1 |
+| seal: its disk has written all | 20 servers | 31.6 | 31.7 | 31.8 | 0.1 |
+| it has returned | 16 nodes | 29.8 | 30.3 | 32.3 | 2.0 |
+
+| mean % | own code | its system calls | tunnel | other | stolen | waits: its disk | servers | nodes | both | to be asked | MB/s in | out | read | written | disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| nodes, 0 to 30 s | 0 | 2 | 8 | 6 | 6 | 0 | 0 | 0 | 0 | 78 | 0 | 345 | 0 | 0 | 0 |
+| servers, 0 to 32 s | 0 | 8 | 19 | 34 | 29 | 1 | 0 | 0 | 0 | 8 | 265 | 0 | 0 | 265 | 18 |
+| catalogs, 0 to 32 s | 3 | 3 | 2 | 2 | 12 | 1 | 0 | 0 | 0 | 76 | 0 | 0 | 0 | 0 | 3 |
+
+| whole call | GB on a link: least, median, most | processor s a GB: own code | its system calls | tunnel | stolen | segments resent | most MB of memory | most connections |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| nodes | 10.5, 10.6, 10.6 | 0.01 | 0.24 | 1.14 | 0.88 | 3172 | 2410 | 247 |
+| servers | 6.2, 8.0, 12.6 | 0.02 | 0.30 | 0.73 | 1.10 | 63 | 196 | 268 |
+| catalogs | 0.0, 0.0, 0.0 |  |  |  |  | 51 | 107 | 324 |
+
+| the last | done at | bytes, over the median | processor a byte, likewise | stolen, % | in the tail: busy, % | disk busy, % | why |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| node m38 | 32.3 | 1.00 | 3.75 | 50 | 69 | 0 | waiting for others |
+| node m37 | 30.4 | 1.00 | 1.19 | 5 | 24 | 0 | waiting for others |
+| node m31 | 30.4 | 1.00 | 0.83 | 1 | 21 | 0 | waiting for others |
+| server m8 | 31.8 | 0.82 | 1.29 | 29 | 35 | 8 | waiting for others |
+| server m22 | 31.7 | 0.81 | 1.25 | 30 | 51 | 5 | waiting for others |
+| server m21 | 31.7 | 0.82 | 1.26 | 31 | 40 | 8 | waiting for others |
+
+Of the last nodes: 3 waiting for others.
+Of the last servers: 3 waiting for others.
+
+| mean % | own code | its system calls | tunnel | other | stolen | waits: its disk | servers | nodes | both | to be asked | MB/s in | out | read | written | disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| nodes, 0 to 10 s | 0 | 2 | 8 | 6 | 7 | 0 | 0 | 0 | 0 | 78 | 0 | 334 | 0 | 0 | 0 |
+| nodes, 10 to 20 s | 0 | 2 | 8 | 6 | 6 | 0 | 0 | 0 | 0 | 78 | 0 | 353 | 0 | 0 | 0 |
+| nodes, 20 to 30 s | 0 | 2 | 9 | 6 | 6 | 0 | 0 | 0 | 0 | 78 | 0 | 357 | 0 | 0 | 0 |
+| nodes, 30 to 32 s | 0 | 0 | 1 | 1 | 3 | 0 | 0 | 0 | 0 | 95 | 0 | 44 | 0 | 0 | 0 |
+| servers, 0 to 10 s | 0 | 9 | 20 | 36 | 31 | 0 | 0 | 0 | 0 | 4 | 266 | 0 | 0 | 265 | 21 |
+| servers, 10 to 20 s | 0 | 8 | 20 | 36 | 31 | 0 | 0 | 0 | 0 | 4 | 282 | 0 | 0 | 282 | 18 |
+| servers, 20 to 30 s | 0 | 8 | 20 | 36 | 30 | 0 | 0 | 0 | 0 | 5 | 287 | 0 | 0 | 287 | 19 |
+| servers, 30 to 32 s | 0 | 2 | 7 | 12 | 4 | 9 | 0 | 0 | 0 | 66 | 39 | 0 | 0 | 40 | 12 |
+
+## in-job-after: save of 250 GB, 79.8 s
+
+Records of 16 nodes, 20 servers, 3 catalogs.
+The limit by `bare-after`, scaled from 150 GB, is 53.9 s, and this is **1.48** times that.
+The root's plan, transfer and sync took 0.2, 79.1, 0.3 s. For each byte, 1.155 went to or from servers and 0.000 between nodes.
+Untimed: 2 s to meet, 15 s to prepare, and 3 s afterwards.
+Events: 3 `reclaim`, 1 `late_entry`.
+
+| seconds until | of | half | 90% | the last | tail |
+| --- | --- | --- | --- | --- | --- |
+| plan: its first request for bulk data is sent | 16 nodes | 0.4 | 0.5 | 0.8 | 0.2 |
+| transfer: its link has carried all | 16 nodes | 76.2 | 77.3 | 79.4 | 2.1 |
+| transfer: its link has carried all | 20 servers | 78.5 | 78.6 | 78.7 | 0.0 |
+| seal: its disk has written all | 20 servers | 78.6 | 78.8 | 78.8 | 0.1 |
+| read-back: its disk has read all | 20 servers | 79.6 | 79.7 | 79.7 | 0.0 |
+| commit: its ranks have returned | 16 nodes | 79.8 | 79.8 | 79.8 | 0.0 |
+
+| request | count | KB | typical, ms | slowest 1% | slowest | given up | seconds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `server::Confirm` | 20 | 0 | 8.3 | 17.3 | 17.3 | 0 | 79.6 to 79.7 |
+| `server::ExpectServer` | 1056 | 0 | 23.2 | 208.2 | 777.4 | 0 | 0.2 to 74.1 |
+| `server::Probe` | 7673 | 0 | 121.7 | 857.0 | 2764.1 | 1355 | 1.3 to 77.6 |
+| `server::ReadBack` | 20 | 0 | 55.8 | 82.4 | 82.4 | 0 | 79.6 to 79.6 |
+| `server::Replicate` | 40 | 0 | 28.2 | 53.1 | 53.1 | 0 | 0.2 to 79.8 |
+| `server::Seal` | 20 | 0 | 74.7 | 121.7 | 121.7 | 0 | 79.4 to 79.6 |
+| `server::TimeWrites` | 20 | 0 | 2.7 | 4.4 | 4.4 | 0 | 79.4 to 79.4 |
+| `server::Write` | 278629 | 1036 | 208.2 | 992.1 | 3199.7 | 6678 | 0.2 to 79.4 |
+| a task | 264 | 946970 | 18250 | 34080 | 35260 |  | 0.3 to 79.4 |
+
+| mean % | own code | its system calls | tunnel | other | stolen | waits: its disk | servers | nodes | both | to be asked | MB/s in | out | read | written | disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| nodes, 0 to 77 s | 4 | 3 | 5 | 4 | 6 | 0 | 77 | 0 | 0 | 1 | 0 | 235 | 0 | 0 | 0 |
+| servers, 0 to 79 s | 8 | 9 | 17 | 31 | 24 | 1 | 0 | 0 | 0 | 8 | 184 | 0 | 179 | 181 | 19 |
+| catalogs, 0 to 80 s | 4 | 4 | 3 | 3 | 12 | 1 | 0 | 0 | 0 | 74 | 0 | 0 | 0 | 0 | 4 |
+
+| whole call | GB on a link: least, median, most | processor s a GB: own code | its system calls | tunnel | stolen | segments resent | most MB of memory | most connections |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| nodes | 17.9, 18.2, 18.6 | 0.90 | 0.55 | 1.15 | 1.28 | 7458 | 16288 | 700 |
+| servers | 11.6, 14.8, 15.7 | 0.47 | 0.48 | 0.95 | 1.31 | 188 | 254 | 303 |
+| catalogs | 0.0, 0.0, 0.0 |  |  |  |  | 117 | 111 | 360 |
+
+| the last | done at | bytes, over the median | processor a byte, likewise | stolen, % | in the tail: busy, % | disk busy, % | why |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| node m38 | 79.4 | 0.99 | 3.64 | 47 | 77 | 0 | waiting for others |
+| node m27 | 77.3 | 1.01 | 1.57 | 7 | 36 | 0 | waiting for others |
+| node m33 | 77.1 | 1.01 | 0.99 | 1 | 18 | 0 | waiting for others |
+| server m8 | 78.7 | 0.83 | 1.26 | 27 | 49 | 12 | waiting for others |
+| server m3 | 78.6 | 0.85 | 1.20 | 26 | 45 | 14 | waiting for others |
+| server m21 | 78.6 | 0.79 | 1.32 | 29 | 62 | 7 | waiting for others |
+
+Of the last nodes: 3 waiting for others.
+Of the last servers: 3 waiting for others.
+Requests to the median server take 313 ms a MB. The slowest are m21 451 (29% stolen), m8 435 (26% stolen), m3 429 (25% stolen).
+
+| mean % | own code | its system calls | tunnel | other | stolen | waits: its disk | servers | nodes | both | to be asked | MB/s in | out | read | written | disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| nodes, 0 to 10 s | 4 | 4 | 5 | 4 | 6 | 0 | 74 | 0 | 0 | 3 | 0 | 210 | 0 | 0 | 0 |
+| nodes, 10 to 20 s | 4 | 3 | 5 | 3 | 8 | 0 | 77 | 0 | 0 | 0 | 0 | 236 | 0 | 0 | 0 |
+| nodes, 20 to 30 s | 4 | 2 | 6 | 4 | 6 | 0 | 78 | 0 | 0 | 0 | 0 | 241 | 0 | 0 | 0 |
+| nodes, 30 to 40 s | 4 | 2 | 5 | 4 | 6 | 0 | 79 | 0 | 0 | 0 | 0 | 234 | 0 | 0 | 0 |
+| nodes, 40 to 50 s | 4 | 2 | 5 | 4 | 5 | 0 | 80 | 0 | 0 | 0 | 0 | 236 | 0 | 0 | 0 |
+| nodes, 50 to 60 s | 5 | 2 | 5 | 4 | 4 | 0 | 80 | 0 | 0 | 0 | 0 | 247 | 0 | 0 | 0 |
+| nodes, 60 to 70 s | 4 | 2 | 6 | 4 | 6 | 0 | 78 | 0 | 0 | 0 | 0 | 246 | 0 | 0 | 0 |
+| nodes, 70 to 80 s | 3 | 2 | 4 | 3 | 6 | 0 | 52 | 0 | 0 | 30 | 0 | 176 | 0 | 0 | 0 |
+| servers, 0 to 10 s | 8 | 9 | 18 | 31 | 22 | 1 | 0 | 0 | 0 | 12 | 166 | 0 | 134 | 158 | 17 |
+| servers, 10 to 20 s | 9 | 9 | 18 | 32 | 24 | 1 | 0 | 0 | 0 | 8 | 187 | 0 | 185 | 185 | 18 |
+| servers, 20 to 30 s | 9 | 9 | 18 | 32 | 25 | 1 | 0 | 0 | 0 | 7 | 192 | 0 | 184 | 188 | 17 |
+| servers, 30 to 40 s | 9 | 9 | 17 | 32 | 26 | 1 | 0 | 0 | 0 | 6 | 186 | 0 | 177 | 182 | 17 |
+| servers, 40 to 50 s | 9 | 9 | 17 | 32 | 25 | 1 | 0 | 0 | 0 | 7 | 188 | 0 | 183 | 185 | 18 |
+| servers, 50 to 60 s | 9 | 9 | 18 | 32 | 25 | 2 | 0 | 0 | 0 | 5 | 197 | 0 | 189 | 193 | 20 |
+| servers, 60 to 70 s | 9 | 9 | 18 | 32 | 25 | 2 | 0 | 0 | 0 | 6 | 195 | 0 | 190 | 193 | 20 |
+| servers, 70 to 80 s | 8 | 8 | 14 | 26 | 18 | 2 | 0 | 0 | 0 | 23 | 140 | 0 | 180 | 141 | 20 |
+
+## in-job-restart-after: restart of 250 GB, 80.8 s
+
+Records of 16 nodes, 20 servers, 3 catalogs.
+The limit by `bare-after`, scaled from 150 GB, is 53.9 s, and this is **1.50** times that.
+The root's plan, transfer and sync took 0.1, 80.4, 0.0 s. For each byte, 1.000 went to or from servers and 0.033 between nodes.
+Untimed: 1 s to meet, 12 s to prepare, and 5 s afterwards.
+Events: 5 `revocation`, 4 `reclaim`, 1 `late_entry`.
+
+| seconds until | of | half | 90% | the last | tail |
+| --- | --- | --- | --- | --- | --- |
+| plan: its first request for bulk data is sent | 16 nodes | 0.3 | 0.3 | 0.3 | 0.0 |
+| transfer: its link has carried all | 16 nodes | 70.9 | 80.2 | 80.4 | 0.2 |
+| transfer: its link has carried all | 20 servers | 78.0 | 78.2 | 78.3 | 0.2 |
+| seal: its disk has written all | 3 servers | 62.2 | 71.2 | 71.2 | 0.0 |
+| its disk has read all | 20 servers | 78.0 | 78.1 | 78.3 | 0.2 |
+| it has returned | 15 nodes | 80.8 | 80.8 | 80.8 | 0.0 |
+
+| request | count | KB | typical, ms | slowest 1% | slowest | given up | seconds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `post::HandOver` | 31134 | 275 | 11.1 | 1148.5 | 1781.7 | 43 | 0.1 to 80.6 |
+| `post::Relay` | 17647 | 1 | 17.3 | 373.9 | 1539.1 | 1 | 0.1 to 78.9 |
+| `server::ExpectServer` | 733 | 0 | 12.9 | 253.1 | 373.9 | 0 | 0.1 to 70.8 |
+| `server::Probe` | 1084 | 0 | 121.7 | 552.5 | 857.0 | 169 | 2.2 to 77.4 |
+| `server::Read` | 243423 | 1029 | 58.6 | 899.9 | 1696.9 | 1008 | 0.1 to 80.2 |
+| `server::Replicate` | 60 | 0 | 23.2 | 48.2 | 48.2 | 0 | 0.1 to 80.8 |
+| a task | 705 | 354610 | 3320 | 19680 | 21600 |  | 0.2 to 80.7 |
+
+| mean % | own code | its system calls | tunnel | other | stolen | waits: its disk | servers | nodes | both | to be asked | MB/s in | out | read | written | disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| nodes, 0 to 80 s | 4 | 3 | 5 | 10 | 11 | 0 | 46 | 4 | 6 | 11 | 203 | 7 | 0 | 0 | 0 |
+| servers, 0 to 78 s | 8 | 8 | 22 | 16 | 14 | 2 | 0 | 0 | 0 | 31 | 0 | 161 | 160 | 0 | 8 |
+| catalogs, 0 to 81 s | 3 | 4 | 2 | 2 | 13 | 1 | 0 | 0 | 0 | 75 | 0 | 0 | 0 | 0 | 4 |
+
+| whole call | GB on a link: least, median, most | processor s a GB: own code | its system calls | tunnel | stolen | segments resent | most MB of memory | most connections |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| nodes | 15.7, 16.8, 18.4 | 0.89 | 0.62 | 1.20 | 2.65 | 240 | 16383 | 729 |
+| servers | 7.2, 12.9, 15.6 | 0.50 | 0.49 | 1.33 | 0.86 | 2539 | 256 | 302 |
+| catalogs | 0.0, 0.0, 0.0 |  |  |  |  | 65 | 110 | 362 |
+
+| the last | done at | bytes, over the median | processor a byte, likewise | stolen, % | in the tail: busy, % | disk busy, % | why |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| node m31 | 80.4 | 1.10 | 0.83 | 2 | 11 | 0 | waiting for others |
+| node m38 | 80.2 | 0.95 | 3.14 | 55 | 80 | 0 | waiting for others |
+| node m30 | 80.1 | 0.96 | 2.74 | 44 | 63 | 0 | waiting for others |
+| server m22 | 78.3 | 0.72 | 1.13 | 10 | 16 | 1 | waiting for others |
+| server m15 | 78.3 | 0.97 | 0.82 | 9 | 11 | 1 | waiting for others |
+| server m8 | 78.2 | 0.61 | 1.10 | 2 | 8 | 1 | waiting for others |
+
+Of the last nodes: 3 waiting for others.
+Of the last servers: 3 waiting for others.
+Requests to the median node take 77 ms a MB. The slowest are m38 401 (55% stolen), m26 292 (28% stolen), m30 182 (44% stolen).
+Requests to the median server take 99 ms a MB. The slowest are m13 436 (20% stolen), m7 388 (17% stolen), m9 259 (18% stolen).
+
+| mean % | own code | its system calls | tunnel | other | stolen | waits: its disk | servers | nodes | both | to be asked | MB/s in | out | read | written | disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| nodes, 0 to 10 s | 5 | 5 | 6 | 12 | 12 | 0 | 48 | 0 | 5 | 8 | 222 | 3 | 0 | 0 | 0 |
+| nodes, 10 to 20 s | 3 | 2 | 5 | 10 | 11 | 0 | 64 | 0 | 3 | 0 | 210 | 1 | 0 | 0 | 0 |
+| nodes, 20 to 30 s | 4 | 3 | 6 | 13 | 12 | 0 | 59 | 0 | 4 | 0 | 244 | 1 | 0 | 0 | 0 |
+| nodes, 30 to 40 s | 4 | 2 | 6 | 13 | 14 | 0 | 59 | 0 | 3 | 0 | 241 | 1 | 0 | 0 | 0 |
+| nodes, 40 to 50 s | 4 | 3 | 5 | 11 | 14 | 0 | 58 | 0 | 5 | 0 | 223 | 1 | 0 | 0 | 0 |
+| nodes, 50 to 60 s | 4 | 3 | 6 | 12 | 12 | 0 | 58 | 0 | 6 | 0 | 238 | 2 | 0 | 0 | 0 |
+| nodes, 60 to 70 s | 4 | 3 | 5 | 11 | 8 | 0 | 22 | 11 | 22 | 13 | 208 | 29 | 0 | 0 | 0 |
+| nodes, 70 to 80 s | 1 | 1 | 1 | 3 | 6 | 0 | 1 | 21 | 4 | 62 | 39 | 18 | 0 | 0 | 0 |
+| nodes, 80 to 81 s | 1 | 1 | 1 | 2 | 3 | 0 | 0 | 4 | 1 | 89 | 8 | 6 | 0 | 0 | 0 |
+| servers, 0 to 10 s | 9 | 9 | 23 | 16 | 18 | 2 | 0 | 0 | 0 | 23 | 0 | 176 | 175 | 0 | 10 |
+| servers, 10 to 20 s | 9 | 8 | 23 | 17 | 12 | 2 | 0 | 0 | 0 | 30 | 0 | 167 | 167 | 0 | 8 |
+| servers, 20 to 30 s | 10 | 10 | 26 | 18 | 18 | 2 | 0 | 0 | 0 | 17 | 0 | 195 | 195 | 0 | 10 |
+| servers, 30 to 40 s | 9 | 10 | 26 | 18 | 20 | 1 | 0 | 0 | 0 | 16 | 0 | 193 | 192 | 0 | 10 |
+| servers, 40 to 50 s | 9 | 9 | 24 | 18 | 14 | 2 | 0 | 0 | 0 | 24 | 0 | 178 | 177 | 0 | 9 |
+| servers, 50 to 60 s | 10 | 9 | 25 | 19 | 15 | 2 | 0 | 0 | 0 | 20 | 0 | 190 | 189 | 0 | 10 |
+| servers, 60 to 70 s | 7 | 7 | 19 | 15 | 11 | 2 | 0 | 0 | 0 | 39 | 0 | 144 | 143 | 0 | 7 |
+| servers, 70 to 80 s | 1 | 1 | 3 | 4 | 2 | 1 | 0 | 0 | 0 | 89 | 0 | 17 | 17 | 0 | 1 |
+| servers, 80 to 81 s | 1 | 0 | 1 | 2 | 1 | 1 | 0 | 0 | 0 | 95 | 0 | 2 | 2 | 0 | 1 |
+
+## faults-old: save of 250 GB, 114.0 s
+
+Records of 16 aggregators, 20 servers, 3 catalogs.
+The limit by `bare-after`, scaled from 150 GB, is 53.9 s, and this is **2.12** times that.
+The root's plan, transfer and sync took 0.2, 100.5, 12.9 s. For each byte, 1.156 went to or from servers and 0.601 between nodes.
+Untimed: 6 s to meet, 15 s to prepare, and 4 s afterwards.
+Events: 25 `revocation`, 2 `reclaim`, 1 `maintenance_owner`, 1 `late_entry`, 1 `rebuild`.
+lose-server on m13 after 40.8 s.
+kill-aggregator on m27 after 15.8 s.
+pause-aggregator on m34 after 23.8 s.
+
+| seconds until | of | half | 90% | the last | tail |
+| --- | --- | --- | --- | --- | --- |
+| plan: its first request for bulk data is sent | 16 aggregators | 0.6 | 0.9 | 1.3 | 0.4 |
+| transfer: its link has carried all | 16 aggregators | 98.0 | 101.0 | 101.0 | 0.0 |
+| transfer: its link has carried all | 20 servers | 100.0 | 101.0 | 101.1 | 0.0 |
+| seal: its disk has written all | 20 servers | 108.1 | 109.2 | 109.6 | 0.4 |
+| read-back: its disk has read all | 20 servers | 108.5 | 109.7 | 109.9 | 0.3 |
+| commit: its ranks have returned | 16 aggregators | 113.9 | 114.0 | 114.0 | 0.0 |
+
+| request | count | KB | typical, ms | slowest 1% | slowest | given up | seconds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `server::Confirm` | 19 | 0 | 10.6 | 21.0 | 21.0 | 0 | 113.8 to 113.8 |
+| `server::Delete` | 134 | 0 | 7.9 | 307.6 | 373.9 | 0 | 16.1 to 113.2 |
+| `server::ExpectServer` | 381 | 0 | 14.9 | 198.3 | 293.0 | 0 | 0.5 to 50.0 |
+| `server::Fence` | 230 | 0 | 3.3 | 115.9 | 208.2 | 0 | 15.9 to 113.7 |
+| `server::Inventory` | 192 | 0 | 3.5 | 53.1 | 148.0 | 0 | 16.1 to 113.2 |
+| `server::Probe` | 1715 | 0 | 28.2 | 412.3 | 899.9 | 23 | 1.7 to 113.2 |
+| `server::Read` | 149 | 12 | 3.6 | 86.5 | 140.9 | 0 | 101.0 to 109.6 |
+| `server::ReadBack` | 19 | 0 | 50.6 | 86.5 | 86.5 | 0 | 113.7 to 113.8 |
+| `server::Replicate` | 39 | 0 | 32.6 | 45.9 | 45.9 | 0 | 0.3 to 114.0 |
+| `server::Seal` | 19 | 0 | 105.2 | 155.4 | 155.4 | 0 | 101.0 to 101.1 |
+| `server::SealOwn` | 2307 | 0 | 4.9 | 140.9 | 339.2 | 2 | 101.7 to 113.7 |
+| `server::TimeWrites` | 19 | 0 | 3.1 | 5.6 | 5.6 | 0 | 101.0 to 101.0 |
+| `server::Write` | 284194 | 1030 | 50.6 | 392.6 | 2062.6 | 1530 | 0.5 to 113.7 |
+| `share::Pull` | 12097 | 12721 | 307.6 | 2632.4 | 4083.8 | 90 | 0.5 to 113.7 |
+| a task | 508 | 492126 | 3900 | 31050 | 47960 |  | 0.5 to 113.7 |
+
+| mean % | own code | its system calls | tunnel | other | stolen | waits: its disk | servers | nodes | both | to be asked | MB/s in | out | read | written | disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| aggregators, 0 to 101 s | 4 | 3 | 7 | 8 | 8 | 0 | 5 | 16 | 37 | 13 | 81 | 259 | 0 | 1 | 0 |
+| servers, 0 to 101 s | 7 | 8 | 16 | 29 | 16 | 2 | 0 | 0 | 0 | 22 | 142 | 0 | 141 | 142 | 17 |
+| catalogs, 0 to 114 s | 4 | 4 | 3 | 2 | 11 | 1 | 0 | 0 | 0 | 76 | 0 | 0 | 0 | 2 | 4 |
+
+| whole call | GB on a link: least, median, most | processor s a GB: own code | its system calls | tunnel | stolen | segments resent | most MB of memory | most connections |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| aggregators | 20.5, 37.6, 49.8 | 0.64 | 0.44 | 1.08 | 1.20 | 2597 | 16271 | 603 |
+| servers | 6.3, 15.5, 15.7 | 0.53 | 0.56 | 1.14 | 1.10 | 52 | 172 | 273 |
+| catalogs | 0.0, 0.0, 0.0 |  |  |  |  | 140 | 104 | 345 |
+
+| the last | done at | bytes, over the median | processor a byte, likewise | stolen, % | in the tail: busy, % | disk busy, % | why |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| aggregator m34 | 101.0 | 0.53 | 0.88 | 1 | 1 | 0 | a fault |
+| aggregator m26 | 101.0 | 1.01 | 1.10 | 9 | 45 | 0 | waiting for others |
+| aggregator m38 | 100.9 | 0.83 | 2.87 | 46 | 58 | 0 | waiting for others |
+| server m3 | 101.1 | 0.91 | 1.16 | 18 | 23 | 3 | waiting for others |
+| server m4 | 101.1 | 0.90 | 1.18 | 27 | 44 | 4 | waiting for others |
+| server m21 | 101.0 | 0.87 | 1.23 | 22 | 30 | 3 | waiting for others |
+
+Of the last aggregators: 2 waiting for others, 1 a fault.
+Of the last servers: 3 waiting for others.
+Requests to the median aggregator take 37 ms a MB. The slowest are m38 93 (44% stolen), m23 78 (7% stolen), m35 76 (6% stolen).
+Requests to the median server take 75 ms a MB. The slowest are m13 133 (9% stolen), m21 108 (20% stolen), m8 103 (18% stolen).
+
+| mean % | own code | its system calls | tunnel | other | stolen | waits: its disk | servers | nodes | both | to be asked | MB/s in | out | read | written | disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| aggregators, 0 to 10 s | 4 | 4 | 6 | 6 | 7 | 0 | 27 | 1 | 39 | 5 | 40 | 253 | 0 | 0 | 0 |
+| aggregators, 10 to 20 s | 5 | 3 | 9 | 9 | 6 | 0 | 8 | 2 | 56 | 2 | 88 | 333 | 0 | 0 | 0 |
+| aggregators, 20 to 30 s | 5 | 3 | 9 | 9 | 6 | 0 | 1 | 16 | 44 | 8 | 97 | 306 | 0 | 0 | 0 |
+| aggregators, 30 to 40 s | 4 | 3 | 8 | 9 | 6 | 0 | 0 | 26 | 34 | 10 | 94 | 269 | 0 | 0 | 0 |
+| aggregators, 40 to 50 s | 4 | 3 | 8 | 9 | 8 | 0 | 3 | 11 | 44 | 11 | 81 | 273 | 0 | 0 | 0 |
+| aggregators, 50 to 60 s | 5 | 3 | 8 | 8 | 9 | 0 | 5 | 13 | 38 | 11 | 84 | 276 | 0 | 3 | 0 |
+| aggregators, 60 to 70 s | 5 | 3 | 8 | 10 | 10 | 0 | 2 | 10 | 41 | 11 | 104 | 302 | 0 | 4 | 0 |
+| aggregators, 70 to 80 s | 5 | 3 | 8 | 9 | 10 | 0 | 1 | 13 | 40 | 11 | 101 | 282 | 0 | 0 | 0 |
+| aggregators, 80 to 90 s | 4 | 3 | 7 | 8 | 11 | 0 | 0 | 31 | 25 | 11 | 81 | 219 | 0 | 0 | 0 |
+| aggregators, 90 to 100 s | 2 | 1 | 4 | 5 | 7 | 0 | 0 | 34 | 8 | 39 | 47 | 104 | 0 | 0 | 0 |
+| aggregators, 100 to 110 s | 4 | 3 | 5 | 7 | 6 | 0 | 3 | 33 | 19 | 21 | 74 | 116 | 0 | 0 | 0 |
+| aggregators, 110 to 114 s | 1 | 1 | 1 | 2 | 2 | 0 | 0 | 24 | 2 | 67 | 11 | 14 | 0 | 0 | 0 |
+| servers, 0 to 10 s | 8 | 10 | 16 | 30 | 22 | 1 | 0 | 0 | 0 | 12 | 169 | 0 | 154 | 167 | 20 |
+| servers, 10 to 20 s | 9 | 9 | 18 | 33 | 26 | 1 | 0 | 0 | 0 | 4 | 196 | 0 | 192 | 194 | 25 |
+| servers, 20 to 30 s | 8 | 9 | 18 | 32 | 19 | 2 | 0 | 0 | 0 | 13 | 166 | 0 | 174 | 167 | 20 |
+| servers, 30 to 40 s | 8 | 8 | 18 | 31 | 14 | 2 | 0 | 0 | 0 | 19 | 140 | 0 | 139 | 140 | 14 |
+| servers, 40 to 50 s | 8 | 8 | 17 | 31 | 18 | 2 | 0 | 0 | 0 | 16 | 153 | 0 | 148 | 152 | 16 |
+| servers, 50 to 60 s | 8 | 8 | 17 | 30 | 17 | 2 | 0 | 0 | 0 | 18 | 153 | 0 | 153 | 152 | 16 |
+| servers, 60 to 70 s | 8 | 8 | 17 | 31 | 19 | 2 | 0 | 0 | 0 | 15 | 157 | 0 | 156 | 157 | 17 |
+| servers, 70 to 80 s | 8 | 8 | 17 | 30 | 15 | 3 | 0 | 0 | 0 | 21 | 144 | 0 | 142 | 144 | 19 |
+| servers, 80 to 90 s | 7 | 7 | 16 | 27 | 8 | 4 | 0 | 0 | 0 | 33 | 110 | 0 | 113 | 110 | 14 |
+| servers, 90 to 100 s | 3 | 3 | 9 | 15 | 2 | 3 | 0 | 0 | 0 | 65 | 45 | 0 | 51 | 46 | 6 |
+| servers, 100 to 110 s | 3 | 4 | 6 | 11 | 3 | 2 | 0 | 0 | 0 | 72 | 34 | 0 | 34 | 34 | 5 |
+| servers, 110 to 114 s | 1 | 1 | 1 | 3 | 1 | 1 | 0 | 0 | 0 | 92 | 2 | 0 | 4 | 2 | 1 |
+
+## faults-restart-old: restart of 250 GB, 167.8 s
+
+Records of 16 aggregators, 20 servers, 3 catalogs.
+The limit by `bare-after`, scaled from 150 GB, is 53.9 s, and this is **3.11** times that.
+The root's plan, transfer and sync took 2.0, 165.4, 0.0 s. For each byte, 1.000 went to or from servers and 0.569 between nodes.
+Untimed: 2 s to meet, 10 s to prepare, and 5 s afterwards.
+Events: 25 `revocation`, 4 `reclaim`, 2 `late_entry`.
+
+| seconds until | of | half | 90% | the last | tail |
+| --- | --- | --- | --- | --- | --- |
+| plan: its first request for bulk data is sent | 14 aggregators | 0.3 | 0.3 | 0.3 | 0.0 |
+| transfer: its link has carried all | 16 aggregators | 164.2 | 166.6 | 167.0 | 0.4 |
+| transfer: its link has carried all | 19 servers | 165.1 | 165.2 | 165.2 | 0.0 |
+| seal: its disk has written all | 4 servers | 155.9 | 165.4 | 165.4 | 0.0 |
+| its disk has read all | 19 servers | 165.1 | 165.1 | 165.2 | 0.0 |
+| it has returned | 16 aggregators | 167.7 | 167.8 | 167.8 | 0.0 |
+
+| request | count | KB | typical, ms | slowest 1% | slowest | given up | seconds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `post::HandOver` | 273460 | 938 | 36.0 | 777.4 | 1329.6 | 291 | 0.1 to 167.5 |
+| `server::ExpectServer` | 97 | 0 | 74.7 | 339.2 | 339.2 | 0 | 2.6 to 161.3 |
+| `server::Probe` | 2390 | 0 | 39.6 | 412.3 | 740.3 | 53 | 2.6 to 166.3 |
+| `server::Read` | 255376 | 1008 | 37.7 | 339.2 | 992.1 | 5714 | 0.1 to 167.4 |
+| `server::Replicate` | 57 | 0 | 31.1 | 43.7 | 43.7 | 0 | 0.1 to 167.7 |
+| a task | 448 | 558036 | 5750 | 46490 | 56710 |  | 0.2 to 167.5 |
+
+| mean % | own code | its system calls | tunnel | other | stolen | waits: its disk | servers | nodes | both | to be asked | MB/s in | out | read | written | disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| aggregators, 0 to 167 s | 4 | 4 | 5 | 9 | 8 | 0 | 6 | 32 | 15 | 16 | 153 | 55 | 0 | 0 | 0 |
+| servers, 0 to 165 s | 4 | 5 | 13 | 10 | 7 | 2 | 0 | 0 | 0 | 59 | 0 | 79 | 79 | 0 | 4 |
+| catalogs, 0 to 168 s | 3 | 3 | 2 | 2 | 10 | 0 | 0 | 0 | 0 | 79 | 0 | 0 | 0 | 0 | 3 |
+
+| whole call | GB on a link: least, median, most | processor s a GB: own code | its system calls | tunnel | stolen | segments resent | most MB of memory | most connections |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| aggregators | 15.5, 34.4, 56.1 | 1.07 | 0.86 | 1.23 | 1.87 | 974 | 16369 | 749 |
+| servers | 0.0, 14.3, 15.3 | 0.55 | 0.59 | 1.61 | 0.91 | 1922 | 176 | 271 |
+| catalogs | 0.0, 0.0, 0.0 |  |  |  |  | 117 | 109 | 349 |
+
+| the last | done at | bytes, over the median | processor a byte, likewise | stolen, % | in the tail: busy, % | disk busy, % | why |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| aggregator m30 | 167.0 | 0.87 | 1.06 | 4 | 32 | 0 | waiting for others |
+| aggregator m29 | 166.6 | 1.01 | 1.81 | 25 | 44 | 0 | waiting for others |
+| aggregator m32 | 166.4 | 1.63 | 0.75 | 9 | 40 | 0 | more work |
+| server m21 | 165.2 | 0.77 | 1.34 | 10 | 38 | 3 | waiting for others |
+| server m11 | 165.2 | 1.07 | 1.17 | 23 | 50 | 5 | waiting for others |
+| server m18 | 165.1 | 1.06 | 1.04 | 11 | 26 | 2 | waiting for others |
+
+Of the last aggregators: 2 waiting for others, 1 more work.
+Of the last servers: 3 waiting for others.
+Requests to the median aggregator take 184 ms a MB. The slowest are m27 306 (4% stolen), m29 257 (25% stolen), m34 242 (1% stolen).
+Requests to the median server take 59 ms a MB. The slowest are m14 99 (6% stolen), m16 91 (8% stolen), m3 82 (6% stolen).
+
+| mean % | own code | its system calls | tunnel | other | stolen | waits: its disk | servers | nodes | both | to be asked | MB/s in | out | read | written | disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| aggregators, 0 to 10 s | 7 | 6 | 5 | 10 | 5 | 0 | 32 | 0 | 12 | 23 | 187 | 1 | 0 | 0 | 0 |
+| aggregators, 10 to 20 s | 7 | 6 | 5 | 11 | 6 | 0 | 34 | 0 | 18 | 12 | 225 | 5 | 0 | 0 | 0 |
+| aggregators, 20 to 30 s | 5 | 4 | 6 | 10 | 11 | 0 | 1 | 37 | 18 | 9 | 169 | 65 | 0 | 0 | 0 |
+| aggregators, 30 to 40 s | 4 | 3 | 5 | 10 | 9 | 0 | 0 | 47 | 13 | 10 | 145 | 72 | 0 | 0 | 0 |
+| aggregators, 40 to 50 s | 4 | 3 | 5 | 10 | 10 | 0 | 0 | 47 | 13 | 10 | 137 | 69 | 0 | 0 | 0 |
+| aggregators, 50 to 60 s | 3 | 3 | 5 | 8 | 12 | 0 | 0 | 48 | 11 | 10 | 125 | 62 | 0 | 0 | 0 |
+| aggregators, 60 to 70 s | 4 | 3 | 5 | 9 | 10 | 0 | 0 | 45 | 13 | 10 | 140 | 70 | 0 | 0 | 0 |
+| aggregators, 70 to 80 s | 4 | 3 | 5 | 9 | 10 | 0 | 0 | 45 | 13 | 10 | 136 | 68 | 0 | 0 | 0 |
+| aggregators, 80 to 90 s | 4 | 3 | 5 | 9 | 11 | 0 | 0 | 40 | 17 | 9 | 140 | 69 | 0 | 0 | 0 |
+| aggregators, 90 to 100 s | 4 | 3 | 5 | 9 | 10 | 0 | 1 | 42 | 12 | 14 | 135 | 66 | 0 | 0 | 0 |
+| aggregators, 100 to 110 s | 1 | 1 | 2 | 4 | 5 | 0 | 0 | 22 | 5 | 59 | 47 | 24 | 0 | 0 | 0 |
+| aggregators, 110 to 120 s | 6 | 5 | 4 | 8 | 5 | 0 | 24 | 3 | 10 | 35 | 157 | 4 | 0 | 0 | 0 |
+| aggregators, 120 to 130 s | 7 | 6 | 6 | 11 | 8 | 0 | 11 | 21 | 21 | 9 | 215 | 50 | 0 | 0 | 0 |
+| aggregators, 130 to 140 s | 5 | 4 | 7 | 11 | 5 | 0 | 0 | 44 | 16 | 9 | 185 | 93 | 0 | 0 | 0 |
+| aggregators, 140 to 150 s | 5 | 3 | 7 | 11 | 6 | 0 | 0 | 39 | 21 | 9 | 180 | 90 | 0 | 0 | 0 |
+| aggregators, 150 to 160 s | 5 | 3 | 6 | 10 | 5 | 0 | 1 | 36 | 26 | 9 | 161 | 76 | 0 | 0 | 0 |
+| aggregators, 160 to 168 s | 2 | 2 | 3 | 5 | 4 | 0 | 1 | 28 | 11 | 45 | 77 | 35 | 0 | 0 | 0 |
+| servers, 0 to 10 s | 8 | 9 | 23 | 14 | 16 | 1 | 0 | 0 | 0 | 29 | 0 | 149 | 150 | 0 | 8 |
+| servers, 10 to 20 s | 9 | 11 | 26 | 16 | 18 | 2 | 0 | 0 | 0 | 18 | 0 | 176 | 176 | 0 | 10 |
+| servers, 20 to 30 s | 5 | 5 | 13 | 10 | 8 | 2 | 0 | 0 | 0 | 57 | 0 | 83 | 83 | 0 | 4 |
+| servers, 30 to 40 s | 3 | 3 | 10 | 8 | 5 | 2 | 0 | 0 | 0 | 68 | 0 | 59 | 59 | 0 | 3 |
+| servers, 40 to 50 s | 3 | 3 | 10 | 8 | 4 | 2 | 0 | 0 | 0 | 70 | 0 | 55 | 55 | 0 | 3 |
+| servers, 50 to 60 s | 3 | 3 | 9 | 8 | 3 | 2 | 0 | 0 | 0 | 72 | 0 | 50 | 50 | 0 | 3 |
+| servers, 60 to 70 s | 3 | 3 | 10 | 8 | 4 | 2 | 0 | 0 | 0 | 69 | 0 | 56 | 56 | 0 | 3 |
+| servers, 70 to 80 s | 3 | 3 | 10 | 8 | 5 | 2 | 0 | 0 | 0 | 68 | 0 | 55 | 55 | 0 | 3 |
+| servers, 80 to 90 s | 3 | 3 | 10 | 8 | 4 | 2 | 0 | 0 | 0 | 68 | 0 | 56 | 56 | 0 | 3 |
+| servers, 90 to 100 s | 3 | 3 | 10 | 8 | 4 | 2 | 0 | 0 | 0 | 70 | 0 | 55 | 55 | 0 | 3 |
+| servers, 100 to 110 s | 1 | 1 | 4 | 4 | 3 | 1 | 0 | 0 | 0 | 86 | 0 | 18 | 18 | 0 | 1 |
+| servers, 110 to 120 s | 6 | 7 | 18 | 12 | 14 | 1 | 0 | 0 | 0 | 43 | 0 | 124 | 124 | 0 | 7 |
+| servers, 120 to 130 s | 7 | 8 | 19 | 14 | 10 | 2 | 0 | 0 | 0 | 40 | 0 | 132 | 132 | 0 | 6 |
+| servers, 130 to 140 s | 4 | 4 | 12 | 10 | 5 | 2 | 0 | 0 | 0 | 63 | 0 | 75 | 75 | 0 | 3 |
+| servers, 140 to 150 s | 4 | 4 | 12 | 10 | 6 | 2 | 0 | 0 | 0 | 62 | 0 | 73 | 73 | 0 | 4 |
+| servers, 150 to 160 s | 4 | 4 | 12 | 9 | 7 | 2 | 0 | 0 | 0 | 62 | 0 | 68 | 68 | 0 | 4 |
+| servers, 160 to 168 s | 2 | 2 | 6 | 6 | 6 | 1 | 0 | 0 | 0 | 76 | 0 | 34 | 34 | 0 | 2 |
